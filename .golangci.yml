@@ -26,7 +26,7 @@ linters:
           deny:
             - pkg: github.com/quillfern/snapws/internal/format
         below-storage:
-          files: ["**/internal/apierror/**", "**/internal/format/**", "**/internal/platform/**", "**/internal/cluster/**", "**/internal/executor/**", "!$test"]
+          files: ["**/internal/apierror/**", "**/internal/format/**", "**/internal/platform/**", "**/internal/cluster/**", "**/internal/executor/**", "**/internal/gateway/**", "!$test"]
           deny:
             - pkg: github.com/quillfern/snapws/internal/storage
         below-executor:
@@ -34,11 +34,49 @@ linters:
           deny:
             - pkg: github.com/quillfern/snapws/internal/executor
         below-tools:
-          files: ["**/internal/apierror/**", "**/internal/format/**", "**/internal/platform/**", "**/internal/cluster/**", "**/internal/storage/**", "**/internal/executor/**", "!$test"]
+          files: ["**/internal/apierror/**", "**/internal/format/**", "**/internal/platform/**", "**/internal/cluster/**", "**/internal/storage/**", "**/internal/executor/**", "**/internal/access/**", "**/internal/gateway/**", "!$test"]
           deny:
             - pkg: github.com/quillfern/snapws/internal/admin
             - pkg: github.com/quillfern/snapws/internal/dev
             - pkg: github.com/quillfern/snapws/internal/cli
+            - pkg: github.com/quillfern/snapws/internal/runner
+        access:
+          files: ["**/internal/access/**", "!$test"]
+          deny:
+            - pkg: github.com/quillfern/snapws/internal/executor
+            - pkg: github.com/quillfern/snapws/internal/gateway
+            - pkg: github.com/quillfern/snapws/internal/storage
+        runner:
+          files: ["**/internal/runner/**", "!$test"]
+          deny:
+            - pkg: github.com/quillfern/snapws/internal/admin
+            - pkg: github.com/quillfern/snapws/internal/cli
+            - pkg: github.com/quillfern/snapws/internal/cluster
+            - pkg: github.com/quillfern/snapws/internal/dev
+            - pkg: github.com/quillfern/snapws/internal/storage
+        changeset-and-merge:
+          files: ["**/internal/executor/changeset/**", "**/internal/executor/merge/**", "!$test"]
+          deny:
+            - pkg: github.com/quillfern/snapws/internal/cluster
+            - pkg: github.com/quillfern/snapws/internal/executor/mountstore
+            - pkg: github.com/quillfern/snapws/internal/executor/writeback
+        changeset:
+          files: ["**/internal/executor/changeset/**", "!$test"]
+          deny:
+            - pkg: github.com/quillfern/snapws/internal/executor/merge
+        merge:
+          files: ["**/internal/executor/merge/**", "!$test"]
+          deny:
+            - pkg: github.com/quillfern/snapws/internal/executor/commitfsm
+            - pkg: github.com/quillfern/snapws/internal/executor/snapshot
+        upload:
+          files: ["**/internal/executor/upload/**", "!$test"]
+          deny:
+            - pkg: github.com/quillfern/snapws/internal/executor/changeset
+            - pkg: github.com/quillfern/snapws/internal/executor/commitfsm
+            - pkg: github.com/quillfern/snapws/internal/executor/merge
+            - pkg: github.com/quillfern/snapws/internal/executor/mount
+            - pkg: github.com/quillfern/snapws/internal/executor/writeback
         below-cli:
           files: ["**/internal/admin/**", "**/internal/dev/**", "!$test"]
           deny:
@@ -47,6 +85,25 @@ linters:
           files: ["**/internal/admin/**", "!$test"]
           deny:
             - pkg: github.com/quillfern/snapws/internal/dev
+        commitfsm:
+          files: ["**/internal/executor/commitfsm/**", "!$test"]
+          list-mode: strict
+          allow:
+            - bytes$
+            - github.com/quillfern/snapws/internal/format
+            - cmp$
+            - errors$
+            - fmt$
+            - slices$
+            - strings$
+            - google.golang.org/protobuf/proto$
+            - github.com/quillfern/snapws/internal/apierror$
+            - github.com/quillfern/snapws/proto/pb$
+        mount:
+          files: ["**/internal/executor/mount/**", "!$test"]
+          deny:
+            - pkg: github.com/quillfern/snapws/internal/cluster
+            - pkg: github.com/quillfern/snapws/internal/executor
         client:
           files: ["**/client/*.go", "!$test"]
           deny:
@@ -55,6 +112,7 @@ linters:
             - pkg: github.com/quillfern/snapws/internal/cluster
             - pkg: github.com/quillfern/snapws/internal/dev
             - pkg: github.com/quillfern/snapws/internal/executor
+            - pkg: github.com/quillfern/snapws/internal/runner
             - pkg: github.com/quillfern/snapws/internal/storage
     forbidigo:
       forbid:

@@ -21,12 +21,15 @@ type Checkpoint struct {
 	CreatedTime time.Time         `json:"created_time"`
 	// ExpiresTime moves back by the time for which storage has no leader.
 	ExpiresTime time.Time `json:"expires_time"`
+	// Proposal says that Merge deletes it.
+	Proposal bool `json:"proposal"`
 }
 
 func convertCheckpoint(info *pb.CheckpointInfo) Checkpoint {
 	return Checkpoint{
 		ID: hex.EncodeToString(info.GetId()), Workspace: info.GetWorkspace(), Generation: info.GetGeneration(), Labels: convertLabels(info.GetLabels()),
 		MountID: info.GetMountId(), CreatedTime: time.Unix(0, info.GetCreatedNs()).UTC(), ExpiresTime: time.Unix(0, info.GetExpiresNs()).UTC(),
+		Proposal: info.GetIsProposal(),
 	}
 }
 
@@ -34,6 +37,8 @@ func convertCheckpoint(info *pb.CheckpointInfo) Checkpoint {
 type CheckpointOptions struct {
 	// TTL is how long the checkpoint lasts. 0 is the cluster's retention.
 	TTL time.Duration
+	// Propose makes a proposal, which lasts until it is merged or deleted, unless it has a TTL. DrainWithCheckpoints ignores it.
+	Propose bool
 }
 
 // CheckpointResult is the result of Checkpoint.
@@ -49,8 +54,14 @@ func (c *Client) Checkpoint(ctx context.Context, directory string, options Check
 	if err != nil {
 		return CheckpointResult{}, err
 	}
+	if err := c.repeatFinalCall(ctx, path); err != nil {
+		return CheckpointResult{}, err
+	}
 	waitForForks()
-	response, err := mutate(ctx, c, c.service.Checkpoint, &pb.CheckpointRequest{Directory: path, TtlNs: int64(options.TTL)})
+	response, err := mutate(ctx, c, c.service.Checkpoint, &pb.CheckpointRequest{Directory: path, TtlNs: int64(options.TTL), IsProposal: options.Propose})
+	if info := response.GetCheckpoint(); err == nil && options.Propose && !info.GetIsProposal() {
+		err = newError(ErrInvalidArgument, "the executor is too old to make a proposal, and made the ordinary checkpoint %x", info.GetId())
+	}
 	return CheckpointResult{convertCheckpoint(response.GetCheckpoint()), convertAll(response.GetSkipped(), convertSkipped)}, err
 }
 

@@ -1,8 +1,10 @@
-// Package client is the Go client of snapws. It talks to one executor through its Unix socket.
+// Package client is the Go client of snapws. It talks to one executor through its Unix socket, or to a gateway over TLS.
 //
 // A call's context bounds it, retries inside the executor included. Every error
 // is an *Error. A call that changes something fails with ErrUnavailable only if
 // it will never be applied, and with ErrOutcomeUnknown if it may be.
+//
+// A call continues the OpenTelemetry trace of its context.
 //
 // Paths inside a workspace are relative to its root, and may hold any bytes.
 // Results marshal to the JSON that the command line prints.
@@ -11,6 +13,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -22,18 +25,17 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"go.opentelemetry.io/otel/propagation"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/platform/requestbody"
-	"github.com/quillfern/snapws/internal/platform/socketpath"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
 
 const (
-	maxIdleConnections = 64
-	progressInterval   = 200 * time.Millisecond
+	progressInterval = 200 * time.Millisecond
 	// The executor's deadline precedes the caller's by a fifth of the timeout, and by at
 	// most this. Its verdict, which can tell unavailable from outcome_unknown, then arrives in time.
 	maxReplyMargin = time.Second
@@ -41,49 +43,40 @@ const (
 
 // Client is safe for concurrent use.
 type Client struct {
-	socketPath string
-	transport  *http.Transport
-	service    pbconnect.ExecutorServiceClient
-}
-
-// New returns a client of the executor at socketPath. It connects on first use.
-func New(socketPath string) *Client {
-	c := &Client{socketPath: socketPath}
-	c.transport = &http.Transport{DialContext: c.dial, MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true}
-	c.service = pbconnect.NewExecutorServiceClient(httpClient{c.transport}, "http://executor",
-		connect.WithAcceptCompression("gzip", nil, nil))
-	return c
+	// server names the executor or the gateway in errors.
+	server    string
+	token     string
+	transport *http.Transport
+	service   pbconnect.ExecutorServiceClient
+	// failedFinalCalls maps a mount's directory to its failed finalCall, until its next commit, rebase, checkpoint or unmount.
+	failedFinalCalls sync.Map
 }
 
 // Close closes the idle connections. Mounts are not affected.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
-func (c *Client) dial(ctx context.Context, _, _ string) (net.Conn, error) {
-	path, release, err := socketpath.Shorten(c.socketPath)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	connection, err := new(net.Dialer).DialContext(ctx, "unix", path)
-	if err != nil {
-		return nil, err
-	}
-	return &countingConnection{Conn: connection}, nil
-}
-
 // countingConnection counts the writes that may have reached the executor.
 type countingConnection struct {
 	net.Conn
-	writeCount atomic.Int64
+	writeCount     atomic.Int64
+	hasWriteFailed atomic.Bool
 }
 
+// Write hides a failure, because the transport would then drop the response of a server that rejected an upload and stopped reading it.
+// Without such a response, the next read fails.
 func (c *countingConnection) Write(data []byte) (int, error) {
+	if c.hasWriteFailed.Load() {
+		return len(data), nil
+	}
 	c.writeCount.Add(1)
 	count, err := c.Conn.Write(data)
 	if count == 0 {
 		c.writeCount.Add(-1)
 	}
-	return count, err
+	if err != nil {
+		c.hasWriteFailed.Store(true)
+	}
+	return len(data), nil
 }
 
 // exchange is the transport state of one call.
@@ -92,6 +85,8 @@ type exchange struct {
 	mutex     sync.Mutex
 	// initialCounts holds each connection's writeCount when the call acquired it.
 	initialCounts map[*countingConnection]int64
+	// connection is that of the current attempt.
+	connection *countingConnection
 	// isReused says that the current attempt took its connection from the pool.
 	isReused atomic.Bool
 }
@@ -101,12 +96,17 @@ type exchangeKey struct{}
 // mountIDKey is the context key of the ID of the only mount on which a call may act.
 type mountIDKey struct{}
 
+// WithMountID returns a context under which a call gives ErrNotFound if its directory has another mount than the one with mountID. "" names any mount.
+func WithMountID(ctx context.Context, mountID string) context.Context {
+	return context.WithValue(ctx, mountIDKey{}, mountID)
+}
+
 func (e *exchange) recordConnection(info httptrace.GotConnInfo) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.isReused.Store(info.Reused)
-	connection := info.Conn.(*countingConnection)
-	e.initialCounts[connection] = connection.writeCount.Load()
+	e.connection = info.Conn.(*countingConnection)
+	e.initialCounts[e.connection] = e.connection.writeCount.Load()
 }
 
 func (e *exchange) isSent() bool {
@@ -120,6 +120,12 @@ func (e *exchange) isSent() bool {
 	return false
 }
 
+func (e *exchange) hasWriteFailed() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.connection != nil && e.connection.hasWriteFailed.Load()
+}
+
 type httpClient struct{ transport *http.Transport }
 
 func (h httpClient) Do(request *http.Request) (*http.Response, error) {
@@ -127,6 +133,10 @@ func (h httpClient) Do(request *http.Request) (*http.Response, error) {
 	if hasState {
 		request.Header.Set("Snapws-Request-Id", state.requestID)
 	}
+	if token, _ := request.Context().Value(tokenKey{}).(string); token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	propagation.TraceContext{}.Inject(request.Context(), propagation.HeaderCarrier(request.Header))
 	if mountID, ok := request.Context().Value(mountIDKey{}).(string); ok {
 		request.Header.Set("Snapws-Mount-Id", mountID)
 	}
@@ -188,6 +198,10 @@ func call[Request proto.Message, Response any](ctx context.Context, c *Client, l
 	if _, err := proto.Marshal(request); err != nil {
 		return *new(Response), newError(ErrInvalidArgument, "names, labels and messages must be UTF-8: %w", err)
 	}
+	ctx, err := c.addToken(ctx)
+	if err != nil {
+		return *new(Response), err
+	}
 	state := &exchange{requestID: rand.Text(), initialCounts: map[*countingConnection]int64{}}
 	if report, ok := ctx.Value(progressKey{}).(func(Progress)); ok {
 		pollContext, cancel := context.WithCancel(ctx)
@@ -227,17 +241,20 @@ func (c *Client) classifyError(err error, sent bool, lostReplyCode Code) *Error 
 	if connectErr, ok := errors.AsType[*connect.Error](err); ok && connectErr.Unwrap() != nil {
 		err = connectErr.Unwrap()
 	}
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	switch {
 	case !sent && errors.Is(err, os.ErrPermission):
-		return newError(ErrPermissionDenied, "connect to executor %q: %w", c.socketPath, err)
+		return newError(ErrPermissionDenied, "connect to %s: %w", c.server, err)
+	case !sent && isUntrusted:
+		return newError(ErrPermissionDenied, "the certificate of %s is not trusted; SNAPWS_CA_FILE names its CA: %w", c.server, err)
 	case !sent:
-		return newError(ErrUnavailable, "executor %q is unreachable: %w", c.socketPath, err)
+		return newError(ErrUnavailable, "%s is unreachable: %w", c.server, err)
 	case code == connect.CodeUnimplemented:
-		return newError(ErrInternal, "executor %q does not implement this call: %w", c.socketPath, err)
+		return newError(ErrInternal, "%s does not implement this call: %w", c.server, err)
 	case lostReplyCode == ErrOutcomeUnknown:
-		return newError(ErrOutcomeUnknown, "no reply from executor %q, so the request may be applied: %w", c.socketPath, err)
+		return newError(ErrOutcomeUnknown, "no reply from %s, so the request may be applied: %w", c.server, err)
 	default:
-		return newError(lostReplyCode, "no reply from executor %q: %w", c.socketPath, err)
+		return newError(lostReplyCode, "no reply from %s: %w", c.server, err)
 	}
 }
 

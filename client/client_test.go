@@ -9,6 +9,7 @@ import (
 	"net/http/httptrace"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -209,7 +210,7 @@ func TestCallsReuseAConnectionAndOutliveIt(t *testing.T) {
 	require.Same(t, addresses[0], addresses[1])
 
 	require.NoError(t, server.Close())
-	serveExecutor(t, executor, client.socketPath)
+	serveExecutor(t, executor, getSocketPath(t, client))
 	_, err := client.ListMounts(t.Context())
 	require.NoError(t, err)
 	require.NotSame(t, addresses[0], addresses[2])
@@ -226,7 +227,7 @@ func TestCallReplacesAConnectionThatEndsBeforeItsFirstWrite(t *testing.T) {
 		if info.Reused {
 			restartCount++
 			require.NoError(t, server.Close())
-			serveExecutor(t, executor, client.socketPath)
+			serveExecutor(t, executor, getSocketPath(t, client))
 			require.Eventually(t, func() bool { return info.Conn.SetDeadline(time.Time{}) != nil }, time.Minute, time.Millisecond)
 		}
 	}}))
@@ -310,4 +311,10 @@ func TestWaitForAReservationEndsIfTheExecutorStalls(t *testing.T) {
 	client, _ := startExecutor(t, stalledExecutor{&fakeExecutor{}})
 	r := &run{client: client, options: RunOptions{Timeout: 10 * time.Millisecond}}
 	require.Nil(t, r.reservePaths(t.Context(), []string{"file"}))
+}
+
+func getSocketPath(t *testing.T, client *Client) string {
+	path, err := strconv.Unquote(strings.TrimPrefix(client.server, "executor "))
+	require.NoError(t, err)
+	return path
 }

@@ -49,6 +49,8 @@ const (
 	StateReady       = "ready"
 	StateRecovering  = "recovering"
 	StateUnreachable = "unreachable"
+	// StateWaiting is that of a node that is caught up, during the outage that ClusterStatus.Problem describes.
+	StateWaiting = "waiting"
 	// StateDiverged is that of a node whose state differs from that of a majority. It answers nothing.
 	StateDiverged = "diverged"
 	// StateInvalidCertificate is that of a node whose certificate is not valid by its own clock. It accepts no new connection.
@@ -62,27 +64,56 @@ type Node struct {
 	State        string `json:"state"`
 	Address      string `json:"address"`
 	AppliedIndex uint64 `json:"applied_index"`
-	// Membership is "voter", "joining" or "leaving".
+	// Membership is "voter", "joining", "leaving", or "demoted" for a voter that does not count until it answers again.
 	Membership string `json:"membership"`
 	// SupportedFormatVersion is the newest format version of the node's build, or 0 if it is unreachable.
 	SupportedFormatVersion uint32 `json:"supported_format_version"`
+	Cell                   int    `json:"cell"`
 }
 
-// ClusterStatus is the status of the storage nodes. Leader is "" if there is none.
+// ClusterStatus is the status of the storage nodes of all cells. Leader is that of cell 0, or "" if there is none.
 type ClusterStatus struct {
 	Leader string `json:"leader"`
 	Nodes  []Node `json:"nodes"`
 	// FormatVersion is the active version of the replicated state. It rises once every node supports a newer one.
 	FormatVersion uint32 `json:"format_version"`
+	// Problem names the nodes without which restarted nodes cannot start, and what an operator can do. It is "" if there are none.
+	Problem string `json:"problem,omitempty"`
+	// Cells is by index. With several, FormatVersion is the lowest of theirs, and Problem also names each one that has no leader.
+	Cells []CellStatus `json:"cells"`
+}
+
+// CellStatus has the fields of ClusterStatus for one cell.
+type CellStatus struct {
+	Cell          int    `json:"cell"`
+	Leader        string `json:"leader"`
+	FormatVersion uint32 `json:"format_version"`
+	Problem       string `json:"problem,omitempty"`
 }
 
 // GetClusterStatus asks each storage node for its status. It needs no quorum.
 func (c *Client) GetClusterStatus(ctx context.Context) (ClusterStatus, error) {
 	status, err := query(ctx, c, c.service.GetClusterStatus, &pb.GetClusterStatusRequest{})
+	cells := []CellStatus{}
+	for index, cell := range status.GetCells() {
+		cells = append(cells, CellStatus{index, cell.GetLeader(), cell.GetFormatVersion(), cell.GetProblem()})
+	}
 	return ClusterStatus{status.GetLeader(), convertAll(status.GetNodes(), func(node *pb.NodeStatus) Node {
 		membership := strings.ToLower(strings.TrimPrefix(node.GetMemberStatus().String(), "MEMBER_STATUS_"))
-		return Node{node.GetName(), node.GetZone(), node.GetState(), node.GetAddress(), node.GetAppliedIndex(), membership, node.GetSupportedFormatVersion()}
-	}), status.GetFormatVersion()}, err
+		if node.GetIsDemoted() && node.GetMemberStatus() == pb.MemberStatus_MEMBER_STATUS_VOTER {
+			membership = "demoted"
+		}
+		return Node{
+			node.GetName(), node.GetZone(), node.GetState(), node.GetAddress(), node.GetAppliedIndex(), membership, node.GetSupportedFormatVersion(),
+			int(node.GetCell()),
+		}
+	}), status.GetFormatVersion(), status.GetProblem(), cells}, err
+}
+
+// CheckStop fails with ErrUnavailable unless service continues while the named storage nodes are stopped. It returns the voters that keep serving.
+func (c *Client) CheckStop(ctx context.Context, names ...string) ([]string, error) {
+	response, err := query(ctx, c, c.service.CheckStop, &pb.CheckStopRequest{Names: names})
+	return response.GetRemainingNames(), err
 }
 
 // OpenMount is a mount on any executor, as storage records it.

@@ -21,6 +21,8 @@ const (
 	ErrBaseExpired        = Code(apierror.BaseExpired)
 	ErrBaseDamaged        = Code(apierror.BaseDamaged)
 	ErrBaseReadFailed     = Code(apierror.BaseReadFailed)
+	ErrSuperseded         = Code(apierror.Superseded)
+	ErrHistoryLost        = Code(apierror.HistoryLost)
 	ErrCommandFailed      = Code(apierror.CommandFailed)
 	ErrInternal           = Code(apierror.Internal)
 	// ErrConflict comes with Error.Conflicts. The mount keeps its changes.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -15,6 +16,8 @@ type ListOptions struct {
 	// Generation is 0 for the newest.
 	Generation uint64
 	Recursive  bool
+	// Checkpoint is the ID of a checkpoint to read, without its excluded paths. The result has its base as Generation, and no GenerationID.
+	Checkpoint string
 }
 
 // FileInfo describes one path of a generation.
@@ -57,7 +60,10 @@ type Listing struct {
 // ListFiles returns the entries of the directory at path ("" for the root) in path order, or the one entry of a file or symbolic link.
 func (c *Client) ListFiles(ctx context.Context, workspace, path string, options ListOptions) (Listing, error) {
 	listing := Listing{Entries: []FileInfo{}}
-	request := &pb.ListFilesRequest{Workspace: workspace, Generation: options.Generation, Path: []byte(path), Recursive: options.Recursive}
+	request := &pb.ListFilesRequest{
+		Workspace: workspace, Generation: encodeReadGeneration(options.Generation, options.Checkpoint), Checkpoint: options.Checkpoint,
+		Path: []byte(path), Recursive: options.Recursive,
+	}
 	if err := receiveStream(ctx, c, c.service.ListFiles, request, func(page *pb.ListFilesResponse) bool {
 		listing.Generation, listing.Entries = page.GetGeneration(), append(listing.Entries, convertAll(page.GetEntries(), convertFileInfo)...)
 		listing.WorkspaceID, listing.GenerationID = hex.EncodeToString(page.GetWorkspaceId()), hex.EncodeToString(page.GetGenerationId())
@@ -75,6 +81,8 @@ type ReadOptions struct {
 	Offset     int64
 	// Length is nil for the rest of the file.
 	Length *int64
+	// Checkpoint is as in ListOptions.
+	Checkpoint string
 }
 
 // ReadResult is the result of ReadFile.
@@ -92,7 +100,10 @@ type ReadResult struct {
 // ReadFile writes a file, or a range of it, to output. It follows no symbolic link. After an error output may have a prefix of the bytes.
 func (c *Client) ReadFile(ctx context.Context, workspace, path string, output io.Writer, options ReadOptions) (ReadResult, error) {
 	var result ReadResult
-	request := &pb.ReadFileRequest{Workspace: workspace, Generation: options.Generation, Path: []byte(path), Offset: options.Offset, Length: options.Length}
+	request := &pb.ReadFileRequest{
+		Workspace: workspace, Generation: encodeReadGeneration(options.Generation, options.Checkpoint), Checkpoint: options.Checkpoint,
+		Path: []byte(path), Offset: options.Offset, Length: options.Length,
+	}
 	err := copyStream(ctx, c, c.service.ReadFile, request, output, func(message *pb.ReadFileResponse) []byte {
 		result = ReadResult{
 			message.GetGeneration(), result.Size + int64(len(message.GetData())), message.GetFileSize(),
@@ -109,22 +120,11 @@ func (c *Client) ReadPatch(ctx context.Context, workspace string, from, to uint6
 	return copyStream(ctx, c, c.service.ReadPatch, request, output, (*pb.ReadPatchResponse).GetData)
 }
 
-// PutOptions configures Put.
-type PutOptions struct {
-	// BaseGeneration is required. The put conflicts if a later generation changed the path or its atomic group.
-	BaseGeneration uint64
-	// Delete removes the file or symbolic link. Put then ignores its content.
-	Delete bool
-	// Message, Author and RequestID are as in CommitOptions. Only a repeat with the RequestID resolves ErrOutcomeUnknown.
-	Message, Author, RequestID string
-	// WorkspaceID is that of the result that gave BaseGeneration. If it is set and another workspace has the name, the error is ErrNotFound.
-	WorkspaceID string
-	// GenerationID is from the same result. If it is set and another commit has the number BaseGeneration, as after a restore, the error is ErrBaseExpired.
-	GenerationID string
-}
-
 // parseGenerationID leaves the check of the length to the executor.
-func parseGenerationID(text string) ([]byte, error) {
+func parseGenerationID(generation uint64, text string) ([]byte, error) {
+	if generation > 0 && text == "" {
+		return nil, newError(ErrInvalidArgument, "GenerationID is empty, expected that of the result that gave generation %d", generation)
+	}
 	generationID, err := hex.DecodeString(text)
 	if err != nil {
 		return nil, newError(ErrInvalidArgument, "generation ID is %q, expected pairs of hexadecimal digits", text)
@@ -132,31 +132,11 @@ func parseGenerationID(text string) ([]byte, error) {
 	return generationID, nil
 }
 
-// Put commits content as the file at path. It creates missing directories, and keeps the mode of an existing file.
-func (c *Client) Put(ctx context.Context, workspace, path string, content io.Reader, options PutOptions) (CommitResult, error) {
-	workspaceID, err := parseWorkspaceID(options.WorkspaceID)
-	if err != nil {
-		return CommitResult{}, err
-	}
-	generationID, err := parseGenerationID(options.GenerationID)
-	if err != nil {
-		return CommitResult{}, err
-	}
-	if options.Delete {
-		content = nil
-	}
-	response, err := upload(ctx, c, c.service.Put, content, &pb.UploadRequest{Request: &pb.UploadRequest_Put{Put: &pb.PutRequest{
-		Workspace: workspace, Path: []byte(path), BaseGeneration: options.BaseGeneration, Delete: options.Delete,
-		Message: options.Message, Author: options.Author, RequestKey: options.RequestID, WorkspaceId: workspaceID, GenerationId: generationID,
-	}}})
-	return convertCommitResult(response), err
-}
-
 func (c *Client) createFromTar(ctx context.Context, workspace string, options CreateOptions) (CreateResult, error) {
 	if options.From != "" {
 		return CreateResult{}, newError(ErrInvalidArgument, "From and FromTar are both set, expected at most one")
 	}
-	request := &pb.CreateFromTarRequest{Workspace: workspace, RequestKey: options.RequestID}
-	response, err := upload(ctx, c, c.service.CreateFromTar, options.FromTar, &pb.UploadRequest{Request: &pb.UploadRequest_Create{Create: request}})
-	return convertCreateResult(response), err
+	request := &pb.CreateFromTarRequest{Workspace: workspace, RequestKey: options.RequestID, Profile: options.Profile}
+	response, err := upload(ctx, c, c.service.CreateFromTar, uploadPart{&pb.UploadRequest{Request: &pb.UploadRequest_Create{Create: request}}, options.FromTar})
+	return convertCreateResult(response), cmp.Or(err, checkProfile(response, options.Profile))
 }

@@ -34,7 +34,7 @@ const (
 	ExpiryDiscard    Expiry = "discard"
 )
 
-// addLifetime adds the options that the previous release lacks.
+// addLifetime adds the checkpoint and the TTL.
 func (o MountOptions) addLifetime(request *pb.MountRequest) error {
 	if o.OnExpiry != "" && o.OnExpiry != ExpiryCheckpoint && o.OnExpiry != ExpiryDiscard {
 		return newError(ErrInvalidArgument, "OnExpiry is %q, expected %q or %q", o.OnExpiry, ExpiryCheckpoint, ExpiryDiscard)
@@ -45,7 +45,7 @@ func (o MountOptions) addLifetime(request *pb.MountRequest) error {
 	return nil
 }
 
-// sendMount calls Mount. It removes the mount if ctx ended before the reply, or if the executor ignored an option that the caller relies on.
+// sendMount calls Mount. It removes the mount if ctx ended before the reply.
 func (c *Client) sendMount(ctx context.Context, request *pb.MountRequest, options MountOptions) (*pb.MountInfo, error) {
 	if err := options.addLifetime(request); err != nil {
 		return nil, err
@@ -59,18 +59,12 @@ func (c *Client) sendMount(ctx context.Context, request *pb.MountRequest, option
 	}, request)
 	deadline, hasDeadline := ctx.Deadline()
 	isAbandoned := errors.Is(err, ErrOutcomeUnknown) && (ctx.Err() != nil || hasDeadline && time.Until(deadline) <= 0)
-	lacksTTL := request.GetTtlNs() != 0 && info.GetTtlNs() == 0 && !options.isTTLOptional && !info.GetReplayed()
-	isIgnored := err == nil && (lacksTTL || info.GetCheckpoint() != request.GetCheckpoint())
-	if !isAbandoned && !isIgnored {
+	if !isAbandoned {
 		return info, err
 	}
 	ctx, cancel := withCleanupTimeout(ctx)
 	defer cancel()
 	directory := string(request.GetDirectory())
-	if isIgnored {
-		refusal := newError(ErrInvalidArgument, "the executor is of a release that has neither checkpoints nor TTLs")
-		return nil, errors.Join(refusal, c.Unmount(ctx, directory, UnmountOptions{}))
-	}
 	if _, cancelErr := mutate(ctx, c, c.service.CancelMount, cancellation); cancelErr != nil {
 		return nil, nameKeptMount(err, directory)
 	}
@@ -123,11 +117,18 @@ func (c *Client) renew(ctx context.Context, directory string, ttlNanos *int64) (
 // KeepRenewed renews mount in the background, also across restarts of the executor, until stop is called or the mount has ended.
 // It follows changes of the TTL, and keeps a mount without one from Cleanup.
 func (c *Client) KeepRenewed(mount Mount) (stop func()) {
+	stopRenewals := c.startRenewals(mount)
+	return func() { stopRenewals() }
+}
+
+// startRenewals is KeepRenewed. stop returns the earliest time at which the mount can expire, which is zero without a TTL.
+func (c *Client) startRenewals(mount Mount) (stop func() time.Time) {
+	renewedTime := mount.MountedTime
 	release, err := holdlock.Acquire(mount.Path)
 	if err != nil {
 		release = func() {} // This process does not see the mount's parent, or cannot read it.
 	}
-	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), mountIDKey{}, mount.ID))
+	ctx, cancel := context.WithCancel(WithMountID(context.Background(), mount.ID))
 	var renewer sync.WaitGroup
 	renewer.Go(func() {
 		defer release()
@@ -137,15 +138,22 @@ func (c *Client) KeepRenewed(mount Mount) (stop func()) {
 				return
 			case <-time.After(getRenewalInterval(mount)):
 			}
+			start := time.Now()
 			// After any other failure the executor is not accepting renewals, so the TTL is not running.
 			if renewed, err := c.Renew(ctx, mount.Path); err == nil {
-				mount.TTLSeconds = renewed.TTLSeconds
+				mount.TTLSeconds, renewedTime = renewed.TTLSeconds, start
 			} else if errors.Is(err, ErrNotFound) {
 				return
 			}
 		}
 	})
-	return func() { cancel(); renewer.Wait() }
+	return func() time.Time {
+		cancel()
+		if renewer.Wait(); mount.TTLSeconds == 0 {
+			return time.Time{}
+		}
+		return renewedTime.Add(time.Duration(mount.TTLSeconds * float64(time.Second))).UTC()
+	}
 }
 
 func getRenewalInterval(mount Mount) time.Duration {

@@ -5,13 +5,10 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/hex"
-	"errors"
-	"fmt"
 	"maps"
 	"syscall"
 	"time"
 
-	"github.com/quillfern/snapws/internal/format/requestrecord"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -25,9 +22,12 @@ type Owner struct{ UID, GID uint32 }
 type MountOptions struct {
 	Generation uint64
 	ReadOnly   bool
-	// Lazy returns before the files' bytes are local, and a read waits for them. Otherwise Mount returns only when every byte is local.
+	// Complete returns only when every byte is local. By default, Mount returns earlier and a read waits for its bytes,
+	// if the executor can keep such reads alive when any one process dies.
+	Complete bool
+	// Lazy returns earlier even where it cannot. A cold read of everything is then faster, but the mount needs the device server until its end.
 	Lazy bool
-	// SizeLimit is the number of bytes beyond which the run's writes fail with ENOSPC. 0 is the executor's default.
+	// SizeLimit is the number of bytes beyond which the run's writes fail with EDQUOT. 0 is the executor's default.
 	SizeLimit int64
 	// Owner is nil for the caller.
 	Owner  *Owner
@@ -41,6 +41,8 @@ type MountOptions struct {
 	IsCgroupOptional bool
 	// Checkpoint is the ID of a checkpoint to resume. The mount has its generation and its uncommitted changes.
 	Checkpoint string
+	// TrackReads has globs, beside the workspace's. Each match that the run reads or lists is a precondition of the mount's commits.
+	TrackReads []string
 	// TTL ends the mount once it has not been renewed for this duration, and no process uses it. 0 is none, except in Run.
 	TTL      time.Duration
 	OnExpiry Expiry
@@ -49,7 +51,9 @@ type MountOptions struct {
 	// RequestID makes a repeat of the call return the first result.
 	RequestID string
 
-	isTTLOptional, isSocketOptional bool
+	// Run sets these.
+	runPreconditions *pb.RunPreconditions
+	requiresReview   bool
 }
 
 // Mount describes a private snapshot. Its Path identifies it in other calls.
@@ -63,7 +67,7 @@ type Mount struct {
 	// MissingBytes is the size of what the cache lacked when the mount began.
 	MissingBytes int64     `json:"missing_bytes"`
 	MountedTime  time.Time `json:"mounted_time"`
-	// Complete says that no content is missing, so the mount needs no network.
+	// Complete says that no content is missing, so the mount needs no network. Unless it is lazy, it then needs no other process either.
 	Complete bool `json:"complete"`
 	// SizeLimit is the number of bytes that the run may write, or 0 for no limit.
 	SizeLimit int64 `json:"size_limit"`
@@ -73,6 +77,8 @@ type Mount struct {
 	Cgroup string `json:"cgroup,omitempty"`
 	// Checkpoint is the one that the mount resumed, if any.
 	Checkpoint string `json:"checkpoint,omitempty"`
+	// ReadTracking is "exact", "all" if every tracked path counts as read, or empty if the mount tracks none.
+	ReadTracking string `json:"read_tracking,omitempty"`
 	// TTLSeconds is 0 for a mount without a TTL.
 	TTLSeconds float64 `json:"ttl_seconds"`
 	// Replayed says that an earlier call with the same RequestID made the mount.
@@ -81,6 +87,8 @@ type Mount struct {
 	Timings Timings `json:"timings,omitempty"`
 	// Problem says why the mount needs attention. It is empty if the mount is healthy.
 	Problem string `json:"problem,omitempty"`
+	// GenerationID is as in CommitResult.
+	GenerationID string `json:"generation_id"`
 }
 
 func convertMount(info *pb.MountInfo) Mount {
@@ -91,6 +99,7 @@ func convertMount(info *pb.MountInfo) Mount {
 		MountedTime: time.Unix(0, info.GetMountedNs()).UTC(), Socket: string(info.GetMountSocket()), Replayed: info.GetReplayed(),
 		Checkpoint: info.GetCheckpoint(), TTLSeconds: time.Duration(info.GetTtlNs()).Seconds(),
 		Complete: info != nil && !info.GetIncomplete(), SizeLimit: info.GetSizeLimit(), Cgroup: string(info.GetCgroup()),
+		GenerationID: hex.EncodeToString(info.GetGenerationId()), ReadTracking: info.GetReadTracking(),
 	}
 }
 
@@ -107,9 +116,13 @@ func (c *Client) Mount(ctx context.Context, workspace, directory string, options
 	if err = cmp.Or(err, checkNotWorkingDirectory(directory)); err != nil {
 		return Mount{}, err
 	}
+	if options.Complete && options.Lazy {
+		return Mount{}, newError(ErrInvalidArgument, "the options Complete and Lazy exclude each other")
+	}
 	request := &pb.MountRequest{
 		Workspace: workspace, Directory: path, Generation: options.Generation, ReadOnly: options.ReadOnly,
-		Lazy: options.Lazy, Labels: options.Labels, RequestKey: options.RequestID, SizeLimit: options.SizeLimit,
+		Lazy: options.Lazy, PrefersOnDemand: !options.Complete, Labels: options.Labels, RequestKey: options.RequestID, SizeLimit: options.SizeLimit,
+		RunPreconditions: options.runPreconditions, RequiresReview: options.requiresReview, TrackReads: options.TrackReads,
 	}
 	if options.Reservation != nil {
 		request.ReservationId = options.Reservation.id
@@ -128,17 +141,12 @@ func (c *Client) Mount(ctx context.Context, workspace, directory string, options
 		request.Owner = &pb.Owner{Uid: options.Owner.UID, Gid: options.Owner.GID}
 	}
 	info, err := c.sendMount(ctx, request, options)
-	if err == nil && options.SizeLimit != 0 && info.GetSizeLimit() == 0 {
-		refusal := &Error{Code: ErrInvalidArgument, Message: "the executor is of a release that has no size limits"}
-		return Mount{}, errors.Join(refusal, c.Unmount(ctx, directory, UnmountOptions{}))
-	}
-	if err == nil && options.Socket != "" && !options.isSocketOptional && len(info.GetMountSocket()) == 0 {
-		refusal := &Error{Code: ErrInvalidArgument, Message: "the executor is of a release that has no mount sockets"}
-		return Mount{}, errors.Join(refusal, c.Unmount(ctx, directory, UnmountOptions{}))
-	}
-	if err == nil && options.Cgroup != "" && !options.IsCgroupOptional && len(info.GetCgroup()) == 0 {
-		refusal := &Error{Code: ErrInvalidArgument, Message: "the executor is of a release that cannot freeze a cgroup"}
-		return Mount{}, errors.Join(refusal, c.Unmount(ctx, directory, UnmountOptions{}))
+	if err == nil && len(options.TrackReads) > 0 && info.GetReadTracking() == "" {
+		err = newError(ErrInvalidArgument, "the executor is too old to track reads")
+		if c.Unmount(WithMountID(ctx, info.GetMountId()), directory, UnmountOptions{}) != nil {
+			err = nameKeptMount(err, directory)
+		}
+		return Mount{}, err
 	}
 	return convertMount(info), err
 }
@@ -233,14 +241,21 @@ type CommitOptions struct {
 	Merge  MergeMode
 	// Paths, unless it is nil, limits the commit to the changes at or below them, with the directories and atomic groups that they need.
 	Paths []string
+	// Save saves the files at or below these paths although an exclude or regenerable rule covers them.
+	// Omit lets the commit delete a saved file that was moved from these paths, or to an excluded one among them. Otherwise that gives ErrInvalidArgument.
+	Save, Omit []string
 	// RequireUnchanged also refuses the commit if another one changed these paths, or their descendants.
 	RequireUnchanged []string
 	// RequireHead also refuses the commit if another one changed any path.
 	RequireHead bool
 	// AllowOpenFiles saves a file that is open for writing, which otherwise gives ErrBusy.
 	AllowOpenFiles bool
-	// AcceptTornFiles confirms every file of the mount that a power loss may have left incomplete, which otherwise gives ErrBaseDamaged.
+	// AcceptTornFiles takes the files as they are after a power loss, which otherwise gives ErrBaseDamaged. That lasts even if the call fails.
 	AcceptTornFiles bool
+	// AcceptSuperseded commits although another copy of the mount's checkpoint has, which otherwise gives ErrSuperseded. No file is merged.
+	AcceptSuperseded bool
+	// AcceptStaleReads commits although another commit has changed a tracked read, which otherwise gives ErrConflict.
+	AcceptStaleReads bool
 	// ToFork saves the mount's content as a new workspace of this name, and cannot conflict.
 	ToFork string
 	// RequestID makes a repeat of the call return the first result. Log shows it.
@@ -266,7 +281,9 @@ type CommitResult struct {
 	// Replayed means that this is the result of an earlier call with the same RequestID.
 	Replayed bool    `json:"replayed"`
 	Timings  Timings `json:"timings,omitempty"`
-	// GenerationID is set only by Put, for the PutOptions or WatchOptions that name Generation.
+	// MergedPaths are the files of a CommitFiles or Put whose saved content may have another commit's changes. Read them again before the next edit.
+	MergedPaths []string `json:"merged_paths,omitempty"`
+	// GenerationID is for the PutOptions or WatchOptions that name Generation. A replayed commit without changes may have none.
 	GenerationID string `json:"generation_id,omitempty"`
 }
 
@@ -278,52 +295,39 @@ func (c *Client) Commit(ctx context.Context, directory string, options CommitOpt
 	if err != nil {
 		return CommitResult{}, err
 	}
-	merge, err := options.Merge.encode()
+	request, err := options.encode()
 	if err != nil {
 		return CommitResult{}, err
 	}
-	replayedChanges, err := options.ReplayedChanges.encode()
+	request.Directory, request.AcknowledgementId = path, rand.Text()
+	response, err := c.sendCommit(ctx, request)
+	return convertCommitResult(response), err
+}
+
+func (o CommitOptions) encode() (*pb.CommitRequest, error) {
+	merge, err := o.Merge.encode()
 	if err != nil {
-		return CommitResult{}, err
+		return nil, err
 	}
-	if options.Paths != nil && len(options.Paths) == 0 {
-		return CommitResult{}, newError(ErrInvalidArgument, "Paths is empty; pass nil to commit every change")
+	replayedChanges, err := o.ReplayedChanges.encode()
+	if err != nil {
+		return nil, err
+	}
+	if o.Paths != nil && len(o.Paths) == 0 {
+		return nil, newError(ErrInvalidArgument, "Paths is empty; pass nil to commit every change")
 	}
 	request := &pb.CommitRequest{
-		Directory: path, Message: options.Message, Author: options.Author, Merge: merge,
-		RequireUnchanged: encodePaths(options.RequireUnchanged), RequireHead: options.RequireHead,
-		AllowOpenFiles: options.AllowOpenFiles, ToFork: options.ToFork, RequestKey: options.RequestID, Provisional: options.provisional,
-		ReplayedChanges: replayedChanges, RefusesReplayedChanges: options.RequestID != "" && options.ReplayedChanges != ReplayedSave,
-		AcknowledgementId: rand.Text(), Paths: encodePaths(options.Paths), AcceptTornFiles: options.AcceptTornFiles,
+		Message: o.Message, Author: o.Author, Merge: merge,
+		RequireUnchanged: encodePaths(o.RequireUnchanged), RequireHead: o.RequireHead,
+		AllowOpenFiles: o.AllowOpenFiles, ToFork: o.ToFork, RequestKey: o.RequestID, Provisional: o.provisional,
+		ReplayedChanges: replayedChanges, RefusesReplayedChanges: o.RequestID != "" && o.ReplayedChanges != ReplayedSave,
+		Paths: encodePaths(o.Paths), AcceptTornFiles: o.AcceptTornFiles, AcceptSuperseded: o.AcceptSuperseded,
+		SavedPaths: encodePaths(o.Save), OmittedPaths: encodePaths(o.Omit), AcceptStaleReads: o.AcceptStaleReads,
 	}
-	if options.Reservation != nil {
-		request.ReservationId = options.Reservation.id
+	if o.Reservation != nil {
+		request.ReservationId = o.Reservation.id
 	}
-	call := c.service.Commit
-	if len(options.Paths) > 0 {
-		call = c.service.CommitPaths
-	}
-	response, err := mutate(ctx, c, call, request)
-	var revocationErr error
-	if response.GetNeedsAcknowledgement() {
-		if c.acknowledgeCommit(ctx, request) != nil {
-			// The commit is saved in any case. If this fails too, the next one reports it again.
-			_ = requestrecord.WriteAcknowledgement(string(path), response)
-		}
-	} else if failure, _ := errors.AsType[*Error](err); failure != nil && failure.needsAcknowledgement {
-		if acknowledgeErr := c.acknowledgeCommit(ctx, request); acknowledgeErr != nil {
-			// A later commit could still execute under this request's options, so the refusal is not final.
-			err = newError(ErrOutcomeUnknown, "the executor may still hold the request (%s), which it had answered with: %s", acknowledgeErr, failure)
-			revocationErr = requestrecord.WriteRevocation(request) // The executor may have forgotten the request all the same.
-		}
-	}
-	if errors.Is(err, ErrOutcomeUnknown) {
-		if recordErr := cmp.Or(requestrecord.Write(request), revocationErr); recordErr != nil {
-			failure, _ := errors.AsType[*Error](err)
-			failure.Message += fmt.Sprintf("; only a repeat with the same options is sure to have its conditions, which cannot be recorded at %q: %s", path, recordErr)
-		}
-	}
-	return convertCommitResult(response), err
+	return request, nil
 }
 
 func convertCommitResult(response *pb.CommitResponse) CommitResult {
@@ -334,20 +338,46 @@ func convertCommitResult(response *pb.CommitResponse) CommitResult {
 	}
 }
 
+// Deletions says what Rebase does with the files that one side deleted, if a choice drops content of that side. By default they conflict.
+type Deletions string
+
+// The values of Deletions.
+const (
+	DeletionsKeep    Deletions = "keep"
+	DeletionsRestore Deletions = "restore"
+)
+
+func (d Deletions) encode() (pb.Deletions, error) {
+	switch d {
+	case "":
+		return pb.Deletions_DELETIONS_UNSPECIFIED, nil
+	case DeletionsKeep:
+		return pb.Deletions_DELETIONS_KEEP, nil
+	case DeletionsRestore:
+		return pb.Deletions_DELETIONS_RESTORE, nil
+	}
+	return 0, newError(ErrInvalidArgument, "deletions is %q, expected %q or %q", d, DeletionsKeep, DeletionsRestore)
+}
+
 // RebaseOptions says how Rebase resolves conflicts.
 type RebaseOptions struct {
 	Merge MergeMode
 	// Ours keeps the mount's version of these paths, and Theirs takes upstream's.
 	Ours, Theirs []string
+	Deletions    Deletions
 	// Live rebases in place, while processes use the mount. It needs MountOptions.Cgroup, which is frozen while the files change.
 	// It gives ErrBusy if a path that it must change is open, mapped or a working directory that would vanish.
 	Live bool
+	// AcceptTornFiles is as in CommitOptions.
+	AcceptTornFiles bool
 }
 
 // RebaseResult is the result of Rebase.
 type RebaseResult struct {
 	Generation uint64        `json:"generation"`
 	Skipped    []SkippedPath `json:"skipped"`
+	// GenerationID is as in CommitResult.
+	GenerationID string `json:"generation_id"`
 }
 
 // Rebase moves the mount at directory to the newest generation and keeps its changes. After ErrConflict nothing has changed.
@@ -360,14 +390,18 @@ func (c *Client) Rebase(ctx context.Context, directory string, options RebaseOpt
 	if err != nil {
 		return RebaseResult{}, err
 	}
-	if options.Live {
-		if err := c.requireCurrentExecutor(ctx, "the live rebase"); err != nil {
-			return RebaseResult{}, err
-		}
+	deletions, err := options.Deletions.encode()
+	if err != nil {
+		return RebaseResult{}, err
 	}
-	response, err := mutate(ctx, c, c.service.Rebase,
-		&pb.RebaseRequest{Directory: path, Merge: merge, Ours: encodePaths(options.Ours), Theirs: encodePaths(options.Theirs), Live: options.Live})
-	return RebaseResult{response.GetGeneration(), convertAll(response.GetSkipped(), convertSkipped)}, err
+	if err := c.repeatFinalCall(ctx, path); err != nil {
+		return RebaseResult{}, err
+	}
+	response, err := mutate(ctx, c, c.service.Rebase, &pb.RebaseRequest{
+		Directory: path, Merge: merge, Ours: encodePaths(options.Ours), Theirs: encodePaths(options.Theirs), Live: options.Live, Deletions: deletions,
+		AcceptTornFiles: options.AcceptTornFiles,
+	})
+	return RebaseResult{response.GetGeneration(), convertAll(response.GetSkipped(), convertSkipped), hex.EncodeToString(response.GetGenerationId())}, err
 }
 
 // UnmountOptions configures Unmount.
@@ -393,6 +427,7 @@ func (c *Client) UnmountWithResult(ctx context.Context, directory string, option
 	if err != nil {
 		return UnmountResult{}, err
 	}
+	_ = c.repeatFinalCall(ctx, path) // After a failure the unmount reports that commit.
 	response, err := mutate(ctx, c, c.service.Unmount, &pb.UnmountRequest{Directory: path, Discard: options.Discard})
 	return UnmountResult{convertUnreported(response.GetUnreportedCommit())}, err
 }

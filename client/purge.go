@@ -12,11 +12,13 @@ type PurgeResult struct {
 	PurgedGenerations int64 `json:"purged_generations"`
 	// Remaining is empty once the content is erased everywhere but in backups.
 	Remaining []ContentHolder `json:"remaining"`
+	// UnknownName says that storage has no record of the workspace, which has expired, was lost, or is misspelled.
+	UnknownName bool `json:"unknown_name,omitempty"`
 }
 
 // ContentHolder may still hold content that only purged generations had.
 type ContentHolder struct {
-	// Kind is "fork", "checkpoint", "storage" or "executor".
+	// Kind is "fork", "checkpoint", "unknown_origin", "storage", "executor", "unknown_executors" or "lost_history".
 	Kind string `json:"kind"`
 	Name string `json:"name"`
 }
@@ -36,5 +38,5 @@ func (c *Client) sendPurge(ctx context.Context, request *pb.PurgeRequest) (Purge
 	response, err := mutate(ctx, c, c.service.Purge, request)
 	return PurgeResult{response.GetPurgedGenerations(), convertAll(response.GetRemaining(), func(holder *pb.ContentHolder) ContentHolder {
 		return ContentHolder{holder.GetKind(), holder.GetName()}
-	})}, err
+	}), response.GetIsUnknownName()}, err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"io"
 	"math"
@@ -14,8 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
+	"github.com/quillfern/snapws/internal/platform/runroot"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -57,7 +57,7 @@ func (r *Reservation) Release() {
 
 // RunOptions configures Run.
 type RunOptions struct {
-	// ScratchDirectory is the parent of the mounts. It defaults to os.TempDir().
+	// ScratchDirectory is the parent of the mounts. It defaults to this user's run root in os.TempDir(), which isolated runs cannot reach.
 	ScratchDirectory string
 	// CreatesSockets gives each execution a mount socket, in a directory of its own beside the mount. Mount.Socket names it to work.
 	CreatesSockets bool
@@ -67,6 +67,8 @@ type RunOptions struct {
 	// Mount.TTL defaults to DefaultRunTTL. Run renews it, and removes it from the mount that it keeps.
 	Mount  MountOptions
 	Commit CommitOptions
+	// Propose ends the run with a proposal in place of a commit, for Merge. Commit may then have only preconditions, which the proposal carries.
+	Propose bool
 	// Retries is the number of reruns allowed after a conflict.
 	Retries int
 	// Timeout bounds each call to the executor, and not the work. Zero means no bound.
@@ -85,14 +87,20 @@ type RunResult struct {
 	Skipped    []SkippedPath `json:"skipped"`
 	// Replayed says that Generation is that of an earlier commit with the same Commit.RequestID, and this run saved nothing.
 	Replayed bool `json:"replayed"`
+	// Checkpoint is the ID of the proposal of a run with Propose. Generation is then the run's base, and Changed is false.
+	Checkpoint string `json:"checkpoint,omitempty"`
 	// KeptPath is the mount that was left in place because it may hold unsaved work, or "".
 	KeptPath string `json:"kept_path"`
+	// KeptUntil is zero if the executor has confirmed that KeptPath has no TTL. Otherwise that mount can expire from this time on.
+	KeptUntil time.Time `json:"kept_until,omitzero"`
 	// LeftPaths are the mounts other than KeptPath that could not be removed. They keep their TTL, and the run's error names them too.
 	LeftPaths []string `json:"left_paths"`
 	// Conflicts are those that refused the run's commits, also if a rerun succeeded.
 	Conflicts []Conflict `json:"conflicts"`
 	// Timings has the sums of "mount", "command", "commit", "reservation" and "unmount". The executor's log divides the calls further.
 	Timings Timings `json:"timings"`
+	// GenerationID is as in CommitResult.
+	GenerationID string `json:"generation_id"`
 }
 
 // NewRunResult returns the result of a run that has not begun. Its lists marshal as [].
@@ -103,6 +111,7 @@ func NewRunResult() RunResult {
 // Run mounts workspace, calls work, commits if that returns nil, and unmounts. An error of work is returned as it is,
 // unless it must name a mount: the kept one after ctx has ended, or a second one that could not be removed.
 // After ErrOutcomeUnknown, call Commit on KeptPath with options.Commit.
+// The preconditions of options.Commit hold for every commit of the run's mounts, also a later one, except those through Mount.Socket.
 //
 // After a conflict it waits for a reservation on the conflicting paths and calls work again on a new
 // snapshot, so that competing runs execute at most twice each. Unsaved work is never discarded,
@@ -113,20 +122,32 @@ func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, 
 	if options.Retries > 0 && options.Mount.Checkpoint != "" {
 		return result, newError(ErrInvalidArgument, "a rerun needs the newest snapshot, so retries cannot be combined with a checkpoint")
 	}
+	if err := options.checkProposalOptions(); err != nil {
+		return result, err
+	}
 	options.Mount.applyRunDefaults()
+	options.Mount.requiresReview = options.Propose
+	if commit := options.Commit; commit.RequireHead || len(commit.RequireUnchanged) > 0 {
+		options.Mount.runPreconditions = &pb.RunPreconditions{RequireUnchanged: encodePaths(commit.RequireUnchanged), RequireHead: commit.RequireHead}
+	}
 	options.Commit.ReplayedChanges = cmp.Or(options.Commit.ReplayedChanges, ReplayedSkip)
 	if options.Retries > 0 && options.Mount.Generation != 0 {
 		return result, newError(ErrInvalidArgument, "a rerun needs the newest snapshot, so retries cannot be combined with generation %d",
 			options.Mount.Generation)
 	}
-	scratchDirectory, err := resolveDirectory(cmp.Or(options.ScratchDirectory, os.TempDir())) // work may change the working directory.
+	if options.ScratchDirectory == "" {
+		if options.ScratchDirectory, err = runroot.Create(""); err != nil {
+			return result, newError(ErrInvalidArgument, "cannot use the temporary directory; set ScratchDirectory or TMPDIR: %w", err)
+		}
+	}
+	scratchDirectory, err := resolveDirectory(options.ScratchDirectory) // work may change the working directory.
 	if err != nil {
 		return result, err
 	}
 	options.ScratchDirectory, options.Mount.RequestID, options.Mount.Socket = scratchDirectory, "", ""
 	ctx, stopDetector := c.withStallDetector(ctx)
 	defer stopDetector()
-	r := &run{client: c, workspace: workspace, options: options, result: result, mounts: map[string]Mount{}}
+	r := &run{client: c, workspace: workspace, options: options, result: result, mounts: map[string]Mount{}, stopRenewals: map[string]func() time.Time{}}
 	if err := r.lookUpResult(ctx); err != nil || r.result.Replayed {
 		return r.result, err
 	}
@@ -162,8 +183,8 @@ type run struct {
 	workspace string
 	options   RunOptions
 	result    RunResult
-	// stopRenewals has an element for each mount.
-	stopRenewals []func()
+	// stopRenewals has an element for each mount, by path.
+	stopRenewals map[string]func() time.Time
 	// mounts has the mount of each execution, by path.
 	mounts map[string]Mount
 }
@@ -188,18 +209,13 @@ func (r *run) lookUpResult(ctx context.Context) error {
 	defer r.addTiming("commit", time.Now())
 	ctx, cancel := r.applyTimeout(ctx)
 	defer cancel()
-	first, err := query(ctx, r.client, func(ctx context.Context, request *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error) {
-		response, err := r.client.service.LookupCommit(ctx, request)
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			return nil, nil // With an older executor, only the commit finds the first result.
-		}
-		return response, err
-	}, &pb.LookupCommitRequest{
+	first, err := query(ctx, r.client, r.client.service.LookupCommit, &pb.LookupCommitRequest{
 		Workspace: r.workspace, RequestKey: r.options.Commit.RequestID, ToFork: r.options.Commit.ToFork,
 		RequireUnchanged: encodePaths(r.options.Commit.RequireUnchanged), RequireHead: r.options.Commit.RequireHead,
 	})
 	if first.GetGeneration() != 0 {
 		r.result.BaseGeneration, r.result.Generation = first.GetBaseGeneration(), first.GetGeneration()
+		r.result.GenerationID = hex.EncodeToString(first.GetGenerationId())
 		r.result.Changed, r.result.Replayed = !first.GetIsUnchanged(), true
 	}
 	return err
@@ -221,7 +237,6 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 
 	directory := filepath.Join(r.options.ScratchDirectory, "snapws-run-"+rand.Text()[:16])
 	if r.options.CreatesSockets {
-		r.options.Mount.isSocketOptional = true // work finds Mount.Socket empty with an executor of the previous release.
 		r.options.Mount.Socket = filepath.Join(directory+socketDirectorySuffix, "mount.sock")
 	}
 	mountContext, cancel := r.applyTimeout(ctx)
@@ -252,13 +267,16 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 		return mount.Path, err
 	}
 	if r.options.Mount.ReadOnly {
-		r.result.Generation = mount.Generation
+		r.result.Generation, r.result.GenerationID = mount.Generation, mount.GenerationID
 		return mount.Path, nil
 	}
 
 	commitContext, cancel := r.applyTimeout(ctx)
 	defer cancel()
-	start = time.Now()
+	if start = time.Now(); r.options.Propose {
+		defer r.addTiming("commit", start)
+		return mount.Path, r.propose(commitContext, mount)
+	}
 	commit, err := r.commitOwnWork(commitContext, mount.Path, commitOptions)
 	r.addTiming("commit", start)
 	if errors.Is(err, ErrOutcomeUnknown) && ctx.Err() != nil {
@@ -273,9 +291,21 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 		r.replaceKeptMount(ctx, mount.Path)
 		return "", err
 	}
-	r.result.Generation, r.result.Changed, r.result.Skipped = commit.Generation, commit.Changed, commit.Skipped
+	r.result.Generation, r.result.GenerationID, r.result.Changed, r.result.Skipped = commit.Generation, commit.GenerationID, commit.Changed, commit.Skipped
 	r.result.Attempts, r.result.Replayed = r.result.Attempts+commit.Attempts, commit.Replayed
 	return mount.Path, err
+}
+
+// propose leaves the mount's changes as they are after a failure. Two proposals of one mount cannot both be merged, so a repeat is safe.
+func (r *run) propose(ctx context.Context, mount Mount) error {
+	proposal, err := r.client.Checkpoint(r.nameMount(ctx, mount.Path), mount.Path, CheckpointOptions{Propose: true})
+	if errors.Is(err, ErrOutcomeUnknown) {
+		return newError(ErrUnavailable, "the proposal may not exist; `snapws checkpoint DIR --propose` makes one of the kept mount: %s", err)
+	} else if err == nil {
+		r.result.Checkpoint, r.result.Skipped = proposal.ID, proposal.Skipped
+		r.result.Generation, r.result.GenerationID = mount.Generation, mount.GenerationID
+	}
+	return err
 }
 
 // reservePaths returns nil after a failure. It gives up once the executor does not answer a probe within the timeout.
@@ -304,6 +334,7 @@ func (r *run) reservePaths(ctx context.Context, paths []string) *Reservation {
 
 // commitOwnWork commits again if the first call only got the answer to an earlier request, which a checkpoint or the work itself has left.
 func (r *run) commitOwnWork(ctx context.Context, path string, options CommitOptions) (CommitResult, error) {
+	ctx = r.nameMount(ctx, path)
 	commit, err := r.client.Commit(ctx, path, options)
 	isOtherWorkspace := commit.Workspace != "" && commit.Workspace != cmp.Or(options.ToFork, r.workspace)
 	failure, _ := errors.AsType[*Error](err)
@@ -318,8 +349,8 @@ func (r *run) finish(ctx context.Context, path string, saved bool) {
 	if path == "" {
 		return
 	}
-	// The changes of a read-only mount are those of its checkpoint, which stays.
-	isCopy := r.options.Mount.ReadOnly && r.options.Mount.Checkpoint != ""
+	// The changes of a read-only mount are those of its checkpoint, which stays. So does a proposal.
+	isCopy := r.options.Mount.ReadOnly && r.options.Mount.Checkpoint != "" || r.result.Checkpoint != ""
 	err := r.unmount(ctx, path, UnmountOptions{Discard: isCopy || r.result.Replayed && r.options.Commit.RequestID != ""})
 	switch {
 	case err == nil && saved:
@@ -334,7 +365,7 @@ func (r *run) finish(ctx context.Context, path string, saved bool) {
 
 // hasChanges reports whether the mount at path is known to have uncommitted changes of content.
 func (r *run) hasChanges(ctx context.Context, path string) bool {
-	ctx, endGracePeriod := withGracePeriod(ctx)
+	ctx, endGracePeriod := withGracePeriod(r.nameMount(ctx, path))
 	defer endGracePeriod()
 	ctx, cancel := r.applyTimeout(ctx)
 	defer cancel()
@@ -369,7 +400,7 @@ const socketDirectorySuffix = ".socket"
 
 func (r *run) unmount(ctx context.Context, path string, options UnmountOptions) error {
 	defer r.addTiming("unmount", time.Now())
-	ctx, endGracePeriod := withGracePeriod(ctx)
+	ctx, endGracePeriod := withGracePeriod(r.nameMount(ctx, path))
 	defer endGracePeriod()
 	ctx, cancel := r.applyTimeout(ctx)
 	defer cancel()

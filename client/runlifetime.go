@@ -3,26 +3,24 @@ package client
 import (
 	"context"
 	"errors"
-
-	"github.com/quillfern/snapws/internal/format/requestrecord"
 )
 
-// applyRunDefaults gives the mounts of a run their TTL. An executor of the previous release may ignore the default one.
+// applyRunDefaults gives the mounts of a run their TTL.
 func (o *MountOptions) applyRunDefaults() {
 	if o.TTL == 0 {
-		o.TTL, o.isTTLOptional = DefaultRunTTL, true
+		o.TTL = DefaultRunTTL
 	}
 }
 
 // startRenewal renews mount until the run ends.
 func (r *run) startRenewal(mount Mount) {
-	r.stopRenewals = append(r.stopRenewals, r.client.KeepRenewed(mount))
+	r.stopRenewals[mount.Path] = r.client.startRenewals(mount)
 	r.mounts[mount.Path] = mount
 }
 
 // recoverCanceledCommit returns the result of a commit whose context ended, if the mount has no change left to save. Otherwise it returns err.
 func (r *run) recoverCanceledCommit(ctx context.Context, path string, options CommitOptions, err error) (CommitResult, error) {
-	ctx, cancel := withGracePeriod(ctx)
+	ctx, cancel := withGracePeriod(r.nameMount(ctx, path))
 	defer cancel()
 	if status, statusErr := r.client.GetStatus(ctx, path); statusErr == nil && len(status.Changes) == 0 && options.ToFork == "" {
 		if result, commitErr := r.client.Commit(ctx, path, options); commitErr == nil {
@@ -47,18 +45,30 @@ func (r *run) end(ctx context.Context, err error) error {
 			err = nameKeptMount(err, path)
 		}
 	}
-	if r.result.KeptPath == "" {
-		return err
-	}
-	if mount := r.mounts[r.result.KeptPath]; mount.TTLSeconds > 0 {
-		renewContext, cancel := withCleanupTimeout(ctx)
-		defer cancel()
-		if _, err := r.client.SetTTL(renewContext, r.result.KeptPath, 0); err != nil {
-			_ = requestrecord.WriteTTLRemoval(r.result.KeptPath, mount.ID) // After a failure the TTL ends the mount, as if this process had died.
-		}
-	}
-	if err != nil && ctx.Err() != nil {
+	r.confirmKeptMount(ctx)
+	if r.result.KeptPath != "" && err != nil && ctx.Err() != nil {
 		return nameKeptMount(err, r.result.KeptPath)
 	}
 	return err
+}
+
+// nameMount restricts the calls under the returned context to the run's mount at path, if its ID is known.
+func (r *run) nameMount(ctx context.Context, path string) context.Context {
+	return WithMountID(ctx, r.mounts[path].ID)
+}
+
+// confirmKeptMount removes the TTL of the kept mount. It clears KeptPath if that mount has ended, and sets KeptUntil if the executor does not confirm.
+func (r *run) confirmKeptMount(ctx context.Context) {
+	path := r.result.KeptPath
+	stopRenewals, isKnown := r.stopRenewals[path]
+	if !isKnown {
+		return
+	}
+	ctx, cancel := withCleanupTimeout(r.nameMount(ctx, path))
+	defer cancel()
+	if _, err := r.client.SetTTL(ctx, path, 0); errors.Is(err, ErrNotFound) {
+		r.result.KeptPath = ""
+	} else if err != nil {
+		r.result.KeptUntil = stopRenewals()
+	}
 }

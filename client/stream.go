@@ -49,16 +49,24 @@ func copyStream[Request proto.Message, Response any](ctx context.Context, c *Cli
 	return err
 }
 
-// upload runs a client-streaming mutation, whose first message is request. content may be nil.
-// The executor changes nothing without the last message, so only a failure after that leaves the outcome unknown.
-// After an error it rewinds a content that can seek, so that a repeat sends the same bytes.
+// An uploadPart is a message of a client's stream, and the content that follows it, which may be nil.
+type uploadPart struct {
+	message *pb.UploadRequest
+	content io.Reader
+}
+
+// upload runs a client-streaming mutation. The server changes nothing without the last message, so only a failure after that leaves the outcome unknown.
+// After an error it rewinds each content that can seek, so that a repeat sends the same bytes.
 func upload[Response any](ctx context.Context, c *Client,
-	method func(context.Context) (*connect.ClientStreamForClientSimple[pb.UploadRequest, Response], error), content io.Reader, request *pb.UploadRequest,
+	method func(context.Context) (*connect.ClientStreamForClientSimple[pb.UploadRequest, Response], error), parts ...uploadPart,
 ) (_ *Response, resultErr error) {
 	var readErr error
 	var isComplete bool
-	content, setOffset := trackOffset(content)
-	defer func() { setOffset(resultErr) }()
+	for index := range parts {
+		var setOffset func(error)
+		parts[index].content, setOffset = trackOffset(parts[index].content)
+		defer func() { setOffset(resultErr) }()
+	}
 	response, err := mutate(ctx, c, func(ctx context.Context, message *pb.UploadRequest) (*Response, error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -66,22 +74,28 @@ func upload[Response any](ctx context.Context, c *Client,
 		if err != nil {
 			return nil, err
 		}
-		for buffer := make([]byte, uploadMessageBytes); !isComplete; message = new(pb.UploadRequest) {
-			if message.Data, message.IsLast, readErr = readPart(ctx, content, buffer); readErr != nil {
+		state := ctx.Value(exchangeKey{}).(*exchange)
+		for buffer, remaining := make([]byte, uploadMessageBytes), parts; !isComplete && !state.hasWriteFailed(); {
+			var isPartComplete bool
+			if message.Data, isPartComplete, readErr = readPart(ctx, remaining[0].content, buffer); readErr != nil {
 				cancel()
 				break
 			}
-			if isComplete = message.IsLast; stream.Send(message) != nil {
+			isComplete = isPartComplete && len(remaining) == 1
+			if message.IsLast = isComplete; stream.Send(message) != nil {
 				break // The response has the cause.
+			}
+			if message = new(pb.UploadRequest); isPartComplete && !isComplete {
+				message, remaining = remaining[1].message, remaining[1:]
 			}
 		}
 		return stream.CloseAndReceive()
-	}, request)
+	}, parts[0].message)
 	switch {
 	case readErr != nil && ctx.Err() == nil:
 		return nil, newError(ErrInvalidArgument, "read the input: %w", readErr)
 	case !isComplete && errors.Is(err, ErrOutcomeUnknown):
-		return nil, newError(ErrUnavailable, "the upload to executor %q was interrupted, and nothing was changed: %w", c.socketPath,
+		return nil, newError(ErrUnavailable, "the upload to %s was interrupted, and nothing was changed: %w", c.server,
 			cmp.Or(ctx.Err(), errors.Unwrap(errors.Unwrap(err))))
 	}
 	return response, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quillfern/snapws/internal/format/id"
@@ -22,16 +23,18 @@ type DeletedWorkspace struct {
 
 // ListDeletedWorkspaces returns the workspaces that were deleted within the retention, sorted by name and then oldest first.
 func (c *Client) ListDeletedWorkspaces(ctx context.Context) ([]DeletedWorkspace, error) {
+	return c.ListDeletedWorkspacesWithPrefix(ctx, "")
+}
+
+// ListDeletedWorkspacesWithPrefix is ListDeletedWorkspaces for the names that start with prefix. One with a slash needs only its namespace's cell.
+func (c *Client) ListDeletedWorkspacesWithPrefix(ctx context.Context, prefix string) ([]DeletedWorkspace, error) {
 	workspaces := []DeletedWorkspace{}
-	for request, hasMore := (&pb.ListWorkspacesRequest{Deleted: true}), true; hasMore; {
+	for request, hasMore := (&pb.ListWorkspacesRequest{Deleted: true, Prefix: prefix}), true; hasMore; {
 		response, err := query(ctx, c, c.service.ListWorkspaces, request)
 		if err != nil {
 			return nil, err
 		}
 		for _, info := range response.GetWorkspaces() {
-			if !info.GetDeleted() {
-				return nil, newError(ErrInternal, "executor %q cannot list deleted workspaces; upgrade it", c.socketPath)
-			}
 			request.AfterId = info.GetId()
 			workspaces = append(workspaces, DeletedWorkspace{
 				info.GetName(), hex.EncodeToString(info.GetId()), info.GetGeneration(), time.Unix(0, info.GetDeletedNs()).UTC(),
@@ -39,6 +42,8 @@ func (c *Client) ListDeletedWorkspaces(ctx context.Context) ([]DeletedWorkspace,
 		}
 		hasMore = response.GetMore()
 	}
+	// An earlier release may ignore the prefix.
+	workspaces = slices.DeleteFunc(workspaces, func(w DeletedWorkspace) bool { return !strings.HasPrefix(w.Name, prefix) })
 	slices.SortFunc(workspaces, func(a, b DeletedWorkspace) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), a.DeletedTime.Compare(b.DeletedTime))
 	})
@@ -77,11 +82,6 @@ func (c *Client) UndeleteWithOptions(ctx context.Context, workspace string, opti
 		return Workspace{}, err
 	}
 	request := &pb.UndeleteRequest{Workspace: workspace, NewName: options.NewName, WorkspaceId: workspaceID}
-	if options != (UndeleteOptions{}) {
-		if err := c.requireCurrentExecutor(ctx, "the ID and the new name of an undelete"); err != nil {
-			return Workspace{}, err
-		}
-	}
 	info, err := mutate(ctx, c, c.service.Undelete, request)
 	return convertWorkspace(info), err
 }

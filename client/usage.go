@@ -14,6 +14,10 @@ type Usage struct {
 	LogicalBytes int64 `json:"logical_bytes"`
 	// StoredBytes is compressed and includes history. It excludes redundancy, and what a fork inherits.
 	StoredBytes int64 `json:"stored_bytes"`
+	// CheckpointBytes is the compressed size of the workspace's checkpoints.
+	CheckpointBytes int64 `json:"checkpoint_bytes"`
+	// MetadataBytes is the size of the entries and generation records that were written since format version 4, with history.
+	MetadataBytes int64 `json:"metadata_bytes"`
 }
 
 // ListUsage returns the size of a workspace or, for "", of each one, sorted by name.
@@ -25,7 +29,9 @@ func (c *Client) ListUsage(ctx context.Context, workspace string) ([]Usage, erro
 			return nil, err
 		}
 		for _, usage := range response.GetWorkspaces() {
-			usages = append(usages, Usage{usage.GetWorkspace(), usage.GetEntryCount(), usage.GetLogicalBytes(), usage.GetStoredBytes()})
+			usages = append(usages, Usage{
+				usage.GetWorkspace(), usage.GetEntryCount(), usage.GetLogicalBytes(), usage.GetStoredBytes(), usage.GetCheckpointBytes(), usage.GetMetadataBytes(),
+			})
 		}
 		if !response.GetMore() || len(response.GetWorkspaces()) == 0 {
 			return usages, nil
@@ -37,8 +43,5 @@ func (c *Client) ListUsage(ctx context.Context, workspace string) ([]Usage, erro
 // 0 removes the limit. It returns the workspace's configuration, as GetRules does.
 func (c *Client) SetMaxBytes(ctx context.Context, workspace string, maxBytes int64) (PathRules, error) {
 	stored, err := mutate(ctx, c, c.service.Configure, &pb.ConfigureRequest{Workspace: workspace, MaxBytes: &maxBytes})
-	if err == nil && stored.GetMaxBytes() != maxBytes {
-		err = newError(ErrInternal, "executor %q cannot set max_bytes; upgrade it", c.socketPath)
-	}
 	return convertRules(stored), err
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"iter"
@@ -17,7 +18,7 @@ type WatchOptions struct {
 	Path string
 	// WorkspaceID is that of the result that gave After, as in PutOptions.
 	WorkspaceID string
-	// GenerationID is from the same result. If it is set, the error is ErrBaseExpired unless After is retained and has this ID.
+	// GenerationID is from the same result, and is required if After is above 0. The error is ErrBaseExpired unless After is retained and has it.
 	GenerationID string
 }
 
@@ -43,7 +44,7 @@ func (c *Client) Watch(ctx context.Context, workspace string, options WatchOptio
 			yield(WatchEvent{}, err)
 			return
 		}
-		generationID, err := parseGenerationID(options.GenerationID)
+		generationID, err := parseGenerationID(*cmp.Or(options.After, new(uint64)), options.GenerationID)
 		if err != nil {
 			yield(WatchEvent{}, err)
 			return

@@ -1,11 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"io"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/quillfern/snapws/proto/pb"
@@ -17,6 +16,8 @@ type CreateOptions struct {
 	From string
 	// FromTar is a tar archive to read instead, plain or compressed with gzip or zstd.
 	FromTar io.Reader
+	// Profile is as in ConfigurationUpdate.
+	Profile string
 	// RequestID makes a repeat of the call return the first result.
 	RequestID string
 }
@@ -28,10 +29,15 @@ type CreateResult struct {
 	Skipped    []SkippedPath `json:"skipped"`
 	// Replayed says that this is the result of an earlier call with the same RequestID.
 	Replayed bool `json:"replayed"`
+	// GenerationID is as in CommitResult.
+	GenerationID string `json:"generation_id"`
 }
 
 func convertCreateResult(response *pb.CreateResponse) CreateResult {
-	return CreateResult{response.GetWorkspace(), response.GetGeneration(), convertAll(response.GetSkipped(), convertSkipped), response.GetReplayed()}
+	return CreateResult{
+		response.GetWorkspace(), response.GetGeneration(), convertAll(response.GetSkipped(), convertSkipped), response.GetReplayed(),
+		hex.EncodeToString(response.GetGenerationId()),
+	}
 }
 
 // Create creates a workspace at generation 1.
@@ -39,7 +45,7 @@ func (c *Client) Create(ctx context.Context, workspace string, options CreateOpt
 	if options.FromTar != nil {
 		return c.createFromTar(ctx, workspace, options)
 	}
-	request := &pb.CreateRequest{Workspace: workspace, RequestKey: options.RequestID}
+	request := &pb.CreateRequest{Workspace: workspace, RequestKey: options.RequestID, Profile: options.Profile}
 	if options.From != "" {
 		var err error
 		if request.SourceDirectory, err = encodeDirectory(options.From); err != nil {
@@ -47,7 +53,14 @@ func (c *Client) Create(ctx context.Context, workspace string, options CreateOpt
 		}
 	}
 	response, err := mutate(ctx, c, c.service.Create, request)
-	return convertCreateResult(response), err
+	return convertCreateResult(response), cmp.Or(err, checkProfile(response, options.Profile))
+}
+
+func checkProfile(response *pb.CreateResponse, profile string) error {
+	if response.GetProfile() != profile {
+		return newError(ErrInvalidArgument, "workspace %q exists without the profile %q, which its executor is too old to know", response.GetWorkspace(), profile)
+	}
+	return nil
 }
 
 // ForkOptions configures Fork.
@@ -66,46 +79,9 @@ func (c *Client) Fork(ctx context.Context, source, workspace string, options For
 		&pb.ForkRequest{Source: source, Workspace: workspace, Generation: options.Generation, RequestKey: options.RequestID, TtlNs: int64(options.TTL)})
 	if err == nil && options.TTL != 0 && response.GetExpiresNs() == 0 {
 		err = newError(ErrInvalidArgument,
-			"fork %q exists without a TTL: the executor is of a release that has none, or the request ID was first used without one", workspace)
+			"fork %q exists without a TTL: the request ID was first used without one", workspace)
 	}
 	return convertCreateResult(response), err
-}
-
-// Workspace is a workspace and its newest generation.
-type Workspace struct {
-	Name       string `json:"workspace"`
-	Generation uint64 `json:"generation"`
-	// ExpiresTime is zero unless the workspace is a fork with a TTL.
-	ExpiresTime time.Time `json:"expires_time,omitzero"`
-}
-
-func convertWorkspace(info *pb.WorkspaceInfo) Workspace {
-	workspace := Workspace{Name: info.GetName(), Generation: info.GetGeneration()}
-	if info.GetExpiresNs() != 0 {
-		workspace.ExpiresTime = time.Unix(0, info.GetExpiresNs()).UTC()
-	}
-	return workspace
-}
-
-// ListWorkspaces returns the cluster's workspaces, sorted by name.
-func (c *Client) ListWorkspaces(ctx context.Context) ([]Workspace, error) {
-	return c.ListWorkspacesWithPrefix(ctx, "")
-}
-
-// ListWorkspacesWithPrefix is ListWorkspaces for the names that start with prefix.
-func (c *Client) ListWorkspacesWithPrefix(ctx context.Context, prefix string) ([]Workspace, error) {
-	workspaces := []Workspace{}
-	for request := (&pb.ListWorkspacesRequest{Prefix: prefix}); ; request.After = workspaces[len(workspaces)-1].Name {
-		response, err := query(ctx, c, c.service.ListWorkspaces, request)
-		if err != nil {
-			return nil, err
-		}
-		workspaces = append(workspaces, convertAll(response.GetWorkspaces(), convertWorkspace)...)
-		if !response.GetMore() || len(response.GetWorkspaces()) == 0 {
-			// Storage of the previous release ignores the prefix.
-			return slices.DeleteFunc(workspaces, func(workspace Workspace) bool { return !strings.HasPrefix(workspace.Name, prefix) }), nil
-		}
-	}
 }
 
 // LogOptions configures ReadLog.
@@ -121,8 +97,10 @@ type Generation struct {
 	Generation     uint64 `json:"generation"`
 	BaseGeneration uint64 `json:"base_generation"`
 	// Manifest is the manifest's digest, in hexadecimal.
-	Manifest   string    `json:"manifest"`
-	Author     string    `json:"author"`
+	Manifest string `json:"manifest"`
+	Author   string `json:"author"`
+	// Subject is that of the token that made the generation, or empty. Unlike Author, a caller cannot choose it.
+	Subject    string    `json:"subject"`
 	Message    string    `json:"message"`
 	Time       time.Time `json:"time"`
 	RequestID  string    `json:"request_id"`
@@ -131,6 +109,11 @@ type Generation struct {
 	Tags       []string  `json:"tags"`
 	// Labels are those of the mount that committed the generation.
 	Labels map[string]string `json:"labels"`
+	// GenerationID is as in CommitResult.
+	GenerationID string `json:"generation_id"`
+	// Source and SourceGeneration are as in Workspace, for generation 1.
+	Source           string `json:"source,omitempty"`
+	SourceGeneration uint64 `json:"source_generation,omitempty"`
 }
 
 func convertGeneration(info *pb.GenerationInfo) Generation {
@@ -138,7 +121,8 @@ func convertGeneration(info *pb.GenerationInfo) Generation {
 		Generation: info.GetGeneration(), BaseGeneration: info.GetBaseGeneration(), Manifest: hex.EncodeToString(info.GetDigest()),
 		Author: info.GetAuthor(), Message: info.GetMessage(), Time: time.Unix(0, info.GetTimeNs()).UTC(), RequestID: info.GetRequestKey(),
 		EntryCount: info.GetEntryCount(), TotalBytes: info.GetTotalBytes(), Tags: append([]string{}, info.GetTags()...),
-		Labels: convertLabels(info.GetLabels()),
+		Labels: convertLabels(info.GetLabels()), GenerationID: hex.EncodeToString(info.GetGenerationId()), Subject: info.GetSubject(),
+		Source: info.GetSource(), SourceGeneration: info.GetSourceGeneration(),
 	}
 }
 
@@ -188,12 +172,14 @@ type RestoreResult struct {
 	Generation uint64 `json:"generation"`
 	// Replayed says that this is the result of an earlier call with the same RequestID.
 	Replayed bool `json:"replayed"`
+	// GenerationID is as in CommitResult.
+	GenerationID string `json:"generation_id"`
 }
 
 // RestoreWithResult is Restore for a caller that must recognize a repeat.
 func (c *Client) RestoreWithResult(ctx context.Context, workspace string, generation uint64, options RestoreOptions) (RestoreResult, error) {
 	response, err := mutate(ctx, c, c.service.Restore, &pb.RestoreRequest{Workspace: workspace, Generation: generation, RequestKey: options.RequestID})
-	return RestoreResult{response.GetGeneration(), response.GetReplayed()}, err
+	return RestoreResult{response.GetGeneration(), response.GetReplayed(), hex.EncodeToString(response.GetGenerationId())}, err
 }
 
 // Tag names a generation (0 for the newest), which is then never collected. It returns the generation.
@@ -224,6 +210,17 @@ type PathRules struct {
 	Exclude []string `json:"exclude"`
 	// Merge says how paths are merged, with or without a merge option. The last matching rule applies.
 	Merge []MergeRule `json:"merge"`
+	// TrackReads is as in MountOptions, for every new mount. Only ConfigurationUpdate.TrackReads sets it.
+	TrackReads []string `json:"track_reads,omitempty"`
+	// GitCheckout is "private", or "shared" or empty. A private checkout of another branch saves its refs and objects, and not its HEAD, index and files.
+	// Only ConfigurationUpdate sets this field and the next two.
+	GitCheckout string `json:"git_checkout,omitempty"`
+	// GitShared paths are saved from the work tree of a private checkout too.
+	GitShared []string `json:"git_shared,omitempty"`
+	// RegenerableIfIgnored paths are regenerable if a .gitignore of the mount's base ignores them, and Git tracks nothing there.
+	RegenerableIfIgnored []string `json:"regenerable_if_ignored,omitempty"`
+	// Labels are those of UpdateLabels. SetRules ignores them.
+	Labels map[string]string `json:"labels"`
 	// MaxBytes is the limit of SetMaxBytes, or 0. SetRules ignores it.
 	MaxBytes int64 `json:"max_bytes"`
 }
@@ -231,7 +228,7 @@ type PathRules struct {
 // MergeRule sets the merge mode of the paths that match a glob.
 type MergeRule struct {
 	Glob string `json:"glob"`
-	// Mode is "text", "union", "json" or "none".
+	// Mode is "text", "union", "json", "json-unordered" or "none".
 	Mode string `json:"mode"`
 }
 
@@ -239,6 +236,8 @@ func convertRules(message *pb.PathRules) PathRules {
 	rules := PathRules{
 		Atomic: append([]string{}, message.GetAtomic()...), Regenerable: append([]string{}, message.GetRegenerable()...),
 		Exclude: append([]string{}, message.GetExclude()...), Merge: []MergeRule{}, MaxBytes: message.GetMaxBytes(),
+		Labels: convertLabels(message.GetLabels()), TrackReads: message.GetTrackReads(),
+		GitCheckout: message.GetGitCheckout(), GitShared: message.GetGitShared(), RegenerableIfIgnored: message.GetRegenerableIfIgnored(),
 	}
 	for _, rule := range message.GetMerge() {
 		rules.Merge = append(rules.Merge, MergeRule{Glob: rule.GetGlob(), Mode: rule.GetMode()})
@@ -260,11 +259,36 @@ func (c *Client) SetRules(ctx context.Context, workspace string, rules PathRules
 
 // UpdateRules replaces the kinds of rule that are not nil in rules, in one step, and returns all of them. An empty slice clears its kind.
 func (c *Client) UpdateRules(ctx context.Context, workspace string, rules PathRules) (PathRules, error) {
-	if err := c.requireCurrentExecutor(ctx, "changes of single kinds of path rule: upgrade it first"); err != nil {
-		return PathRules{}, err
-	}
 	kept := &pb.RuleKinds{Atomic: rules.Atomic == nil, Regenerable: rules.Regenerable == nil, Exclude: rules.Exclude == nil, Merge: rules.Merge == nil}
 	stored, err := mutate(ctx, c, c.service.UpdateRules, &pb.UpdateRulesRequest{Workspace: workspace, Rules: encodeRules(rules), KeptKinds: kept})
+	return convertRules(stored), err
+}
+
+// ConfigurationUpdate is the argument of UpdateConfiguration. A nil field keeps its setting.
+type ConfigurationUpdate struct {
+	// Rules is as in UpdateRules, MaxBytes as in SetMaxBytes, and Labels as in UpdateLabels.
+	Rules    PathRules
+	MaxBytes *int64
+	Labels   map[string]string
+	// These replace the fields of PathRules. An empty slice clears its field, and an empty GitCheckout keeps it.
+	TrackReads, GitShared, RegenerableIfIgnored []string
+	GitCheckout                                 string
+	// Profile is "agent" or empty. It adds a set of rules to the workspace's, before the other fields replace any.
+	Profile string
+}
+
+// UpdateConfiguration applies all of update or none of it, and returns the workspace's configuration.
+func (c *Client) UpdateConfiguration(ctx context.Context, workspace string, update ConfigurationUpdate) (PathRules, error) {
+	rules := update.Rules
+	replaced := &pb.RuleKinds{Atomic: rules.Atomic != nil, Regenerable: rules.Regenerable != nil, Exclude: rules.Exclude != nil, Merge: rules.Merge != nil}
+	encoded := encodeRules(rules)
+	encoded.TrackReads, replaced.TrackReads = update.TrackReads, update.TrackReads != nil
+	encoded.GitCheckout, replaced.GitCheckout = update.GitCheckout, update.GitCheckout != ""
+	encoded.GitShared, replaced.GitShared = update.GitShared, update.GitShared != nil
+	encoded.RegenerableIfIgnored, replaced.RegenerableIfIgnored = update.RegenerableIfIgnored, update.RegenerableIfIgnored != nil
+	stored, err := mutate(ctx, c, c.service.UpdateConfiguration, &pb.UpdateConfigurationRequest{
+		Workspace: workspace, Rules: encoded, ReplacedKinds: replaced, MaxBytes: update.MaxBytes, Labels: update.Labels, Profile: update.Profile,
+	})
 	return convertRules(stored), err
 }
 
@@ -287,15 +311,15 @@ type ExportOptions struct {
 	Generation uint64
 	// PreserveSetuid keeps the set-user-ID and set-group-ID bits of files, which any run can set.
 	PreserveSetuid bool
+	// Checkpoint is as in ListOptions.
+	Checkpoint string
 }
 
 // ExportWithOptions is Export with more options.
 func (c *Client) ExportWithOptions(ctx context.Context, workspace string, output io.Writer, options ExportOptions) error {
-	if !options.PreserveSetuid {
-		if err := c.requireCurrentExecutor(ctx, "the removal of set-user-ID bits, so an export needs --preserve-setuid"); err != nil {
-			return err
-		}
+	request := &pb.ExportRequest{
+		Workspace: workspace, Generation: encodeReadGeneration(options.Generation, options.Checkpoint), Checkpoint: options.Checkpoint,
+		PreserveSetuid: options.PreserveSetuid,
 	}
-	request := &pb.ExportRequest{Workspace: workspace, Generation: options.Generation, PreserveSetuid: options.PreserveSetuid}
 	return copyStream(ctx, c, c.service.Export, request, output, (*pb.ExportResponse).GetData)
 }

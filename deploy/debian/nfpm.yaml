@@ -9,7 +9,6 @@ description: Exact private snapshots of shared workspaces, with conditional comm
 homepage: https://github.com/quillfern/snapws
 license: Apache-2.0
 depends:
-  - e2fsprogs
   - passwd
 contents:
   - { src: snapws, dst: /usr/bin/snapws }

@@ -1,15 +1,23 @@
-# Prometheus alert rules for one cluster. They expect the scrape jobs snapws-storage and snapws-executor.
+# Prometheus alert rules for one deployment. They expect the scrape jobs snapws-storage, snapws-executor and snapws-gateway.
+# With several cells, each storage target needs the label cell.
 # docs/runbook.md has a section for each alert.
 groups:
   - name: snapws
     rules:
       - alert: SnapwsNoLeader
-        expr: absent(snapws_consensus_is_leader == 1)
+        expr: (group by (cell) (up{job="snapws-storage"}) unless on (cell) snapws_consensus_is_leader == 1) or on () absent(snapws_consensus_is_leader == 1)
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "No storage node leads, so no run can mount or commit."}
+        annotations: {summary: "No storage node of cell {{ or $labels.cell 0 }} leads, so none of its runs can mount or commit."}
+      - alert: SnapwsVoterAwaited
+        expr: max by (cell, member) (snapws_consensus_is_awaited) == 1 unless on (cell) snapws_consensus_is_leader == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Storage is down until {{ $labels.member }} answers. Start it, with an empty disk if need be, or use --max-stale-disks or cluster declare-lost."}
       - alert: SnapwsQuorumAtRisk
-        expr: sum(snapws_consensus_is_recovered) <= floor(count(up{job="snapws-storage"}) / 2) + 1 < count(up{job="snapws-storage"})
+        expr: >
+          sum by (cell) (snapws_consensus_is_recovered)
+          <= floor(count by (cell) (up{job="snapws-storage"}) / 2) + 1 < count by (cell) (up{job="snapws-storage"})
         for: 10m
         labels: {severity: page}
         annotations: {summary: "Only {{ $value }} storage nodes are up to date; one more failure stops the cluster."}
@@ -23,7 +31,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The state of storage node {{ $labels.instance }} differs from that of the others."}
       - alert: SnapwsFrequentElections
-        expr: max(delta(snapws_consensus_term[15m])) > 30
+        expr: max by (cell) (delta(snapws_consensus_term[15m])) > 30
         labels: {severity: ticket}
         annotations: {summary: "The Raft term rose by {{ $value }} in 15 minutes."}
       - alert: SnapwsRedundancyLow
@@ -41,12 +49,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Storage node {{ $labels.instance }} has under 15% of its disk free."}
       - alert: SnapwsCollectionFailing
-        expr: sum(rate(snapws_gc_passes_total{result="failed"}[30m])) / sum(rate(snapws_gc_passes_total[30m])) > 0.5
+        expr: sum by (cell) (rate(snapws_gc_passes_total{result="failed"}[30m])) / sum by (cell) (rate(snapws_gc_passes_total[30m])) > 0.5
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "Most collection passes fail, so storage grows."}
       - alert: SnapwsSlowLog
-        expr: histogram_quantile(0.99, sum by (le) (rate(snapws_consensus_proposal_seconds_bucket[5m]))) > 0.25
+        expr: histogram_quantile(0.99, sum by (cell, le) (rate(snapws_consensus_proposal_seconds_bucket[5m]))) > 0.25
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The p99 of a log entry is {{ $value }} s."}
@@ -73,6 +81,18 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Executor {{ $labels.instance }} is down, and its mounts cannot commit."}
+      - alert: SnapwsGatewayDown
+        expr: up{job="snapws-gateway"} == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Gateway {{ $labels.instance }} is down."}
+      - alert: SnapwsGatewayRequestsFailing
+        expr: >
+          sum(rate(snapws_gateway_request_seconds_count{code=~"internal|unavailable|outcome_unknown|no_space"}[5m]))
+          / sum(rate(snapws_gateway_request_seconds_count{code!="canceled"}[5m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Over 1% of the calls through gateways fail."}
       - alert: SnapwsExecutorDiskLow
         expr: >
           snapws_executor_disk_free_bytes / snapws_executor_disk_size_bytes < 0.1

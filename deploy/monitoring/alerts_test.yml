@@ -19,6 +19,27 @@ tests:
           - {labels: '{alertname="SnapwsQuorumAtRisk"}', value: 1}
           - {labels: '{alertname="SnapwsStorageNodeDown"}', value: 1}
       - {expr: 'count(ALERTS{alertname="SnapwsNoLeader",alertstate="firing"})', eval_time: 45m, exp_samples: [{labels: '{}', value: 1}]}
+  - name: one of two cells loses its leader
+    interval: 1m
+    input_series:
+      - {series: 'up{job="snapws-storage",instance="a",cell="0"}', values: 1x20}
+      - {series: 'up{job="snapws-storage",instance="b",cell="1"}', values: 1x20}
+      - {series: 'snapws_consensus_is_leader{instance="a",cell="0"}', values: 1x20}
+      - {series: 'snapws_consensus_is_leader{instance="b",cell="1"}', values: 1x10 0x10}
+    promql_expr_test:
+      - {expr: 'count by (alertname) (ALERTS)', eval_time: 5m, exp_samples: []}
+      - {expr: 'count by (cell) (ALERTS{alertname="SnapwsNoLeader",alertstate="firing"})', eval_time: 15m, exp_samples: [{labels: '{cell="1"}', value: 1}]}
+  - name: restarted nodes wait for a voter, which counts only without a leader
+    interval: 1m
+    input_series:
+      - {series: 'snapws_consensus_is_awaited{instance="a",member="storage-2"}', values: 1x20}
+      - {series: 'snapws_consensus_is_awaited{instance="a",member="storage-1"}', values: 0x20}
+      - {series: 'snapws_consensus_is_leader{instance="b"}', values: 1x10 0x10}
+    promql_expr_test:
+      - {expr: 'count by (alertname) (ALERTS)', eval_time: 5m, exp_samples: []}
+      - expr: 'count by (member) (ALERTS{alertname="SnapwsVoterAwaited",alertstate="firing"})'
+        eval_time: 15m
+        exp_samples: [{labels: '{member="storage-2"}', value: 1}]
   - name: executors run out of space, keep mounts, slow down and share an identity
     interval: 1m
     input_series:

@@ -28,6 +28,8 @@ const (
 	BaseExpired        Code = "base_expired"
 	BaseDamaged        Code = "base_damaged"
 	BaseReadFailed     Code = "base_read_failed"
+	Superseded         Code = "superseded"
+	HistoryLost        Code = "history_lost"
 	CommandFailed      Code = "command_failed"
 	Internal           Code = "internal"
 	Usage              Code = "usage"
@@ -58,6 +60,8 @@ var connectCodes = map[Code]connect.Code{
 	BaseExpired:        connect.CodeFailedPrecondition,
 	BaseDamaged:        connect.CodeDataLoss,
 	BaseReadFailed:     connect.CodeFailedPrecondition,
+	Superseded:         connect.CodeFailedPrecondition,
+	HistoryLost:        connect.CodeDataLoss,
 	Internal:           connect.CodeInternal,
 	Conflict:           connect.CodeAborted,
 	Unavailable:        connect.CodeUnavailable,
@@ -82,7 +86,9 @@ type Error struct {
 	CommittedGeneration    uint64
 	NeedsAcknowledgement   bool
 	ConcernsEarlierRequest bool
-	cause                  error
+	// IsWrongCell is as in pb.Error.
+	IsWrongCell bool
+	cause       error
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -94,13 +100,23 @@ func New(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: err.Error(), cause: err}
 }
 
+// NewWrongCell returns the Unavailable error of a cell that does not store a namespace.
+func NewWrongCell(format string, arguments ...any) *Error {
+	err := New(Unavailable, format, arguments...)
+	err.IsWrongCell = true
+	return err
+}
+
+// IsWrongCell reports whether err is from NewWrongCell.
+func IsWrongCell(err error) bool { return err != nil && From(err).IsWrongCell }
+
 // From classifies any non-nil error, and keeps its complete message.
 func From(err error) *Error {
 	result := &Error{Code: Internal, Message: err.Error(), cause: err}
 	if coded, ok := errors.AsType[*Error](err); ok {
 		result.Code, result.Conflicts, result.LeaderID = coded.Code, coded.Conflicts, coded.LeaderID
 		result.CommittedGeneration, result.NeedsAcknowledgement = coded.CommittedGeneration, coded.NeedsAcknowledgement
-		result.ConcernsEarlierRequest = coded.ConcernsEarlierRequest
+		result.ConcernsEarlierRequest, result.IsWrongCell = coded.ConcernsEarlierRequest, coded.IsWrongCell
 		return result
 	}
 	switch {
@@ -121,6 +137,7 @@ func ToProto(err error) *pb.Error {
 	return &pb.Error{
 		Code: string(coded.Code), Message: strings.ToValidUTF8(coded.Message, "\uFFFD"), Conflicts: coded.Conflicts, LeaderId: coded.LeaderID,
 		CommittedGeneration: coded.CommittedGeneration, NeedsAcknowledgement: coded.NeedsAcknowledgement, ConcernsEarlierRequest: coded.ConcernsEarlierRequest,
+		IsWrongCell: coded.IsWrongCell,
 	}
 }
 
@@ -132,7 +149,7 @@ func FromProto(message *pb.Error) error {
 	return &Error{
 		Code: Code(message.GetCode()), Message: message.GetMessage(), Conflicts: message.GetConflicts(), LeaderID: message.GetLeaderId(),
 		CommittedGeneration: message.GetCommittedGeneration(), NeedsAcknowledgement: message.GetNeedsAcknowledgement(),
-		ConcernsEarlierRequest: message.GetConcernsEarlierRequest(),
+		ConcernsEarlierRequest: message.GetConcernsEarlierRequest(), IsWrongCell: message.GetIsWrongCell(),
 	}
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -21,7 +22,7 @@ func (a *app) newBackupCommand() *cobra.Command {
 func (a *app) newBackupCreateCommand() *cobra.Command {
 	var identityDirectory string
 	var keepCount uint16
-	command := a.newCommand("create LOCATION", `Back up every workspace as of one instant, while the cluster runs
+	command := a.newCommand("create LOCATION", `Back up every workspace as of one instant in each cell, while the cluster runs
 
 Only what earlier backups in LOCATION lack is copied. LOCATION is a directory, or
 s3://BUCKET/PREFIX with AWS_ENDPOINT_URL set, and keys in the environment or the shared
@@ -60,6 +61,11 @@ credentials file. To restore, give the backup's name to 'cluster init' or 'dev u
 	return command
 }
 
+type cellBackups struct {
+	Cell    int      `json:"cell"`
+	Backups []string `json:"backups"`
+}
+
 func (a *app) newBackupListCommand() *cobra.Command {
 	return a.newCommand("list LOCATION", "List the complete backups, oldest first", "snapws backup list s3://backups/snapws",
 		func(ctx context.Context, arguments []string) error {
@@ -67,13 +73,22 @@ func (a *app) newBackupListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			names, err := backup.List(ctx, store)
+			namesByCell, err := backup.List(ctx, store)
 			if err != nil {
 				return err
 			}
-			return a.printResult(map[string]any{"backups": names}, func(out *textWriter) {
-				for _, name := range names {
-					out.printLine("%s", name)
+			var cells []cellBackups
+			for cell, names := range namesByCell {
+				cells = append(cells, cellBackups{cell, names})
+			}
+			return a.printResult(map[string]any{"backups": cells[0].Backups, "cells": cells}, func(out *textWriter) {
+				for _, cell := range cells {
+					for _, name := range cell.Backups {
+						if len(cells) > 1 {
+							name += fmt.Sprintf(" (cell %d)", cell.Cell)
+						}
+						out.printLine("%s", name)
+					}
 				}
 			})
 		})

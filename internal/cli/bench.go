@@ -74,6 +74,7 @@ snapws bench --dir /tmp/cluster --rate 111 --workspaces 500 --mean-size 2MB --du
 	flags.StringArrayVar(&local.StorageFlags, "storage-flag", nil, "pass `FLAG` to the temporary cluster's storage nodes (repeatable)")
 	flags.StringArrayVar(&local.ExecutorFlags, "executor-flag", nil, "pass `FLAG` to the temporary cluster's executors (repeatable)")
 	command.AddCommand(a.newBenchSetupCommand(), a.newBenchPlayCommand(), a.newBenchReportCommand(), a.newBenchTraceCommand())
+	command.AddCommand(a.newBenchScaleCommand(), a.newBenchJobsCommand())
 	return command
 }
 
@@ -205,7 +206,7 @@ func (o *benchOptions) addTrafficFlags(command *cobra.Command) {
 	flags.DurationVar(&traffic.MeanRunTime, "run-time", 2*time.Second, "mean time between a run's first read and its writes")
 	flags.DurationVar(&traffic.Warmup, "warmup", 5*time.Second, "time before the measured period")
 	flags.DurationVar(&traffic.Duration, "duration", 30*time.Second, "length of the measured period")
-	flags.BoolVar(&traffic.Lazy, "lazy", false, "mount on demand")
+	flags.BoolVar(&traffic.Lazy, "lazy", false, "mount with --lazy")
 	flags.DurationVar(&traffic.StepGap, "step-gap", time.Second, "time between the steps of a run's reads, in the agent profile")
 	flags.Float64Var(&traffic.ForkShare, "fork-share", 0, "share of the workspaces that are forks of a template")
 	flags.IntVar(&traffic.TemplateCount, "templates", 10, "number of templates, with --fork-share")

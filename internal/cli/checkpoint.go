@@ -34,7 +34,7 @@ func addLifetimeFlags(command *cobra.Command, options *client.MountOptions, defa
 func (a *app) newCheckpointCommand() *cobra.Command {
 	var options client.CheckpointOptions
 	var listedWorkspace, deletedID string
-	command := a.newClientCommand("checkpoint [DIR]", `Store a mount with its uncommitted changes, to resume it on any executor
+	command := a.newMountCallCommand("checkpoint [DIR]", `Store a mount with its uncommitted changes, to resume it on any executor
 
 A checkpoint is as durable as a commit. It makes no generation, and cannot conflict.
 'snapws mount WS DIR --checkpoint ID' resumes it, any number of times.`,
@@ -46,8 +46,8 @@ snapws checkpoint --delete 0123456789abcdef0123456789abcdef`,
 			switch {
 			case isDirectory && !isList && !isDeletion:
 				return a.printCheckpoint(executor.Checkpoint(ctx, arguments[0], options))
-			case isDirectory || isList == isDeletion || options.TTL != 0:
-				return newUsageError("expected one of DIR [--ttl D], --list WS and --delete ID")
+			case isDirectory || isList == isDeletion || options.TTL != 0 || options.Propose:
+				return newUsageError("expected one of DIR [--ttl D] [--propose], --list WS and --delete ID")
 			case isList:
 				return a.printCheckpoints(executor.ListCheckpoints(ctx, listedWorkspace))
 			}
@@ -58,6 +58,7 @@ snapws checkpoint --delete 0123456789abcdef0123456789abcdef`,
 			return a.printApplied(deleted, func(out *textWriter) { out.printLine("Deleted checkpoint %s of %s", deleted.ID, deleted.Workspace) })
 		})
 	addTTLFlag(command.Flags(), &options.TTL, "keep the checkpoint for this `duration` (default the cluster's retention)")
+	command.Flags().BoolVar(&options.Propose, "propose", false, "make a proposal, which by default lasts until it is merged or deleted")
 	addNameFlag(command.Flags(), &listedWorkspace, "list", "list the checkpoints of workspace `WS`")
 	addNameFlag(command.Flags(), &deletedID, "delete", "delete the checkpoint `ID`")
 	return command
@@ -87,7 +88,7 @@ func (a *app) printCheckpoints(checkpoints []client.Checkpoint, err error) error
 
 func (a *app) newRenewCommand() *cobra.Command {
 	var ttl time.Duration
-	command := a.newClientCommand("renew DIR", "Restart a mount's TTL", "snapws renew /tmp/notes\nsnapws renew /tmp/notes --ttl 0",
+	command := a.newMountCallCommand("renew DIR", "Restart a mount's TTL", "snapws renew /tmp/notes\nsnapws renew /tmp/notes --ttl 0",
 		func(ctx context.Context, executor *client.Client, arguments []string) (err error) {
 			var mount client.Mount
 			if ttl == 0 {

@@ -12,20 +12,24 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/executor/runner"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/runner"
 )
 
 // app holds the global flags and the output state of one invocation.
 type app struct {
-	json    bool
-	socket  string
-	timeout time.Duration
+	json             bool
+	socket, endpoint string
+	timeout          time.Duration
 	// cancelTimeout is nil without --timeout, which also bounds the report of an error.
 	cancelTimeout context.CancelFunc
 	// accepted is set once the command line has been parsed. Any error before that is a usage error.
 	accepted bool
-	progress progressBar
+	// sharesProcess is set by RunNode.
+	sharesProcess bool
+	progress      progressBar
+	// restoreGCPercent is nil with sharesProcess. A node calls it before it makes its own setting.
+	restoreGCPercent func()
 	// stdout and stderr take results and errors.
 	stdout, stderr boundedOutput
 }
@@ -34,11 +38,13 @@ type app struct {
 func Main() int {
 	runner.RunHelper()
 	snapshot.RunSourceChild()
+	snapshot.RunOpenerChild()
 	a := &app{stdout: boundedOutput{file: os.Stdout}, stderr: boundedOutput{file: os.Stderr}}
+	a.restoreGCPercent = deferFirstCollection()
 	// Installing signal handlers starts three threads, which takes as long as building the commands.
 	signalContext := make(chan context.Context)
 	go func() { signalContext <- newSignalContext() }()
-	root := a.newRootCommand()
+	root := a.newRootCommandFor(os.Args[1:])
 	command, err := root.ExecuteContextC(<-signalContext)
 	if a.cancelTimeout != nil {
 		defer a.cancelTimeout()
@@ -62,7 +68,10 @@ func newUsageError(format string, arguments ...any) error {
 	return apierror.New(apierror.Usage, format, arguments...)
 }
 
-func (a *app) newRootCommand() *cobra.Command {
+func (a *app) newRootCommand() *cobra.Command { return a.newRootCommandFor(nil) }
+
+// newRootCommandFor leaves out the groups after that of the command which starts arguments. Building all takes a twentieth of a command's start.
+func (a *app) newRootCommandFor(arguments []string) *cobra.Command {
 	cobra.EnableCommandSorting = false
 	root := newGroupCommand("snapws", "Exact private snapshots of shared workspaces, with conditional commits")
 	root.Long = `snapws gives each run an exact, private snapshot of a shared workspace, and
@@ -78,26 +87,32 @@ Exit codes: 0 done; 1 failed; 2 usage; 3 conflict; 75 not applied, retry;
 	flags := root.PersistentFlags()
 	flags.BoolVar(&a.json, "json", false, "print one JSON object on standard output, for errors too")
 	flags.StringVar(&a.socket, "socket", "", "`path` of the executor's socket (default $SNAPWS_SOCKET, else the development cluster's, else "+systemSocket+")")
+	addNameFlag(flags, &a.endpoint, "endpoint", "`URL` of a gateway, in place of a socket (default $SNAPWS_ENDPOINT); see also $SNAPWS_TOKEN and $SNAPWS_CA_FILE")
 	flags.DurationVar(&a.timeout, "timeout", 0, "bound on the command, retries included; it then exits 75 or 76")
 
-	addGroup := func(title string, commands ...*cobra.Command) {
-		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
-		for _, command := range commands {
-			command.GroupID = title
+	isNamedAdded := false
+	addGroup := func(title string, constructors ...func() *cobra.Command) {
+		if isNamedAdded {
+			return
 		}
-		root.AddCommand(commands...)
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, newCommand := range constructors {
+			command := newCommand()
+			command.GroupID, isNamedAdded = title, isNamedAdded || len(arguments) > 0 && command.Name() == arguments[0]
+			root.AddCommand(command)
+		}
 	}
-	addGroup("Runs and mounts", a.newRunCommand(), a.newMountCommand(), a.newStatusCommand(), a.newCommitCommand(),
-		a.newRebaseCommand(), a.newCheckpointCommand(), a.newRenewCommand(), a.newUnmountCommand(), a.newMountsCommand())
-	addGroup("Workspaces", a.newCreateCommand(), a.newImportCommand(), a.newListCommand(), a.newForkCommand(), a.newDeleteCommand(), a.newUndeleteCommand(),
-		a.newConfigCommand(), a.newUsageCommand(), a.newPrefetchCommand(), a.newLocateCommand())
-	addGroup("Files without a mount", a.newLsCommand(), a.newCatCommand(), a.newPutCommand())
-	addGroup("History", a.newLogCommand(), a.newDiffCommand(), a.newWatchCommand(),
-		a.newRestoreCommand(), a.newTagCommand(), a.newPurgeCommand(), a.newExportCommand())
-	addGroup("Operations", a.newStorageCommand(), a.newExecutorCommand(), a.newDeviceServerCommand(),
-		a.newClusterCommand(), a.newGCCommand(), a.newVerifyCommand(), a.newDoctorCommand(),
-		a.newDrainCommand(), a.newCleanupCommand(), a.newBackupCommand())
-	addGroup("Development", a.newDevCommand(), a.newDemoCommand(), a.newBenchCommand())
+	addGroup("Runs and mounts", a.newRunCommand, a.newMountCommand, a.newStatusCommand, a.newCheckCommand, a.newCommitCommand,
+		a.newRebaseCommand, a.newCheckpointCommand, a.newRenewCommand, a.newUnmountCommand, a.newMountsCommand)
+	addGroup("Workspaces", a.newCreateCommand, a.newImportCommand, a.newListCommand, a.newForkCommand, a.newDeleteCommand, a.newUndeleteCommand,
+		a.newConfigCommand, a.newUsageCommand, a.newQuotaCommand, a.newNamespaceCommand, a.newPrefetchCommand, a.newLocateCommand)
+	addGroup("Files without a mount", a.newLsCommand, a.newCatCommand, a.newPutCommand, a.newCommitFilesCommand, a.newMergeCommand)
+	addGroup("History", a.newLogCommand, a.newDiffCommand, a.newWatchCommand,
+		a.newRestoreCommand, a.newTagCommand, a.newPurgeCommand, a.newExportCommand)
+	addGroup("Operations", a.newStorageCommand, a.newExecutorCommand, a.newGatewayCommand, a.newTokenCommand, a.newDeviceServerCommand,
+		a.newClusterCommand, a.newGCCommand, a.newVerifyCommand, a.newDoctorCommand,
+		a.newDrainCommand, a.newCleanupCommand, a.newBackupCommand)
+	addGroup("Development", a.newDevCommand, a.newDemoCommand, a.newBenchCommand)
 	root.AddCommand(a.newVersionCommand())
 
 	printHelp := root.HelpFunc()

@@ -21,7 +21,7 @@ import (
 func TestExitCodes(t *testing.T) {
 	for exitCode, codes := range map[int]string{
 		1: "not_found already_exists invalid_argument limit_exceeded permission_denied uncommitted_changes " +
-			"base_expired base_damaged base_read_failed command_failed internal",
+			"base_expired base_damaged base_read_failed superseded history_lost command_failed internal",
 		2:  "usage",
 		3:  "conflict",
 		75: "unavailable busy no_space",

@@ -12,16 +12,20 @@ import (
 
 func (a *app) newClusterCommand() *cobra.Command {
 	return newGroupCommand("cluster",
-		"Inspect, create and change a cluster", a.newClusterStatusCommand(), a.newClusterMountsCommand(), a.newClusterContentionCommand(),
+		"Inspect, create and change a cluster", a.newClusterStatusCommand(), a.newClusterCheckStopCommand(),
+		a.newClusterMountsCommand(), a.newClusterContentionCommand(),
 		a.newClusterInitCommand(), a.newClusterBootstrapCommand(), a.newClusterIssueCommand(), a.newClusterRenewCommand(),
-		a.newClusterRotateCommand(), a.newClusterAddCommand(), a.newClusterRemoveCommand(), a.newClusterRevokeCommand(), a.newClusterDeclareLostCommand())
+		a.newClusterRotateCommand(), a.newClusterAddCommand(), a.newClusterAddCellCommand(),
+		a.newClusterRemoveCommand(), a.newClusterRevokeCommand(), a.newClusterDeclareLostCommand(),
+		a.newClusterConfirmExecutorsCommand(), a.newClusterDiscardLostCommand(), a.newClusterDeclareOriginsCommand())
 }
 
 func (a *app) newClusterStatusCommand() *cobra.Command {
 	return a.newClientCommand("status", `Show the leader and the state of each storage node
 
 A node is ready once its log and packs are caught up, and otherwise recovering or
-unreachable. It is diverged if its state differs from that of a majority.
+unreachable. It is diverged if its state differs from that of a majority, and
+waiting if restarted nodes cannot start without a node that "Problem" names.
 The command needs no quorum.`, "snapws cluster status",
 		func(ctx context.Context, executor *client.Client, _ []string) error {
 			status, err := executor.GetClusterStatus(ctx)
@@ -30,14 +34,51 @@ The command needs no quorum.`, "snapws cluster status",
 			}
 			return a.printResult(status, func(out *textWriter) {
 				out.printLine("Leader: %s", cmp.Or(status.Leader, "none"))
+				for _, cell := range status.Cells[min(1, len(status.Cells)):] {
+					out.printLine("Leader of cell %d: %s", cell.Cell, cmp.Or(cell.Leader, "none"))
+				}
+				if status.Problem != "" {
+					out.printLine("Problem: %s", status.Problem)
+				}
 				out.printLine("Format version: %d", status.FormatVersion)
-				out.printLine("NAME\tZONE\tSTATE\tMEMBERSHIP\tADDRESS\tAPPLIED\tSUPPORTS")
+				out.printLine("NAME\tZONE\tSTATE\tMEMBERSHIP\tADDRESS\tAPPLIED\tSUPPORTS\tCELL")
 				for _, node := range status.Nodes {
-					out.printLine("%s\t%s\t%s\t%s\t%s\t%d\t%d",
-						node.Name, node.Zone, node.State, node.Membership, node.Address, node.AppliedIndex, node.SupportedFormatVersion)
+					out.printLine("%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d",
+						node.Name, node.Zone, node.State, node.Membership, node.Address, node.AppliedIndex, node.SupportedFormatVersion, node.Cell)
 				}
 			})
 		})
+}
+
+func (a *app) newClusterCheckStopCommand() *cobra.Command {
+	var identityDirectory string
+	command := a.newClientCommand("check-stop NAME...", `Check that service continues while some storage nodes restart
+
+It exits 0 if a majority of the voters is ready without the named nodes, which then rejoin
+unaided. Otherwise it exits 75, and names what is missing. It stops and reserves nothing.`,
+		"snapws cluster check-stop storage-1\nsnapws cluster check-stop storage-0 storage-3 --identity-dir /etc/snapws/storage",
+		func(ctx context.Context, executor *client.Client, names []string) error {
+			remainingNames, err := checkStop(ctx, executor, identityDirectory, names)
+			if err != nil {
+				return err
+			}
+			return a.printResult(map[string]any{"remaining": remainingNames}, func(out *textWriter) {
+				out.printLine("Service continues on %q", remainingNames)
+			})
+		})
+	command.Flags().StringVar(&identityDirectory, "identity-dir", "", "ask the storage nodes with the certificate in this `directory`, without an executor")
+	return command
+}
+
+func checkStop(ctx context.Context, executor *client.Client, identityDirectory string, names []string) ([]string, error) {
+	if identityDirectory == "" {
+		return executor.CheckStop(ctx, names...)
+	}
+	_, cells, err := connectToStorage(identityDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return cells.CheckStop(ctx, names)
 }
 
 func (a *app) newClusterMountsCommand() *cobra.Command {

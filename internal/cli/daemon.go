@@ -19,6 +19,7 @@ import (
 	"github.com/quillfern/snapws/internal/platform/memorylimit"
 	"github.com/quillfern/snapws/internal/platform/pebblefs"
 	"github.com/quillfern/snapws/internal/platform/pidfile"
+	"github.com/quillfern/snapws/internal/platform/tracing"
 )
 
 const settingsHelp = `
@@ -31,11 +32,23 @@ overrides the file. SIGTERM stops the node. Logs go to standard error.`
 type nodeSettings struct {
 	dataDirectory, identityDirectory, listenAddress *string
 	metrics                                         *transport.MetricsConfig
+	// isStateless makes dataDirectory optional.
+	isStateless bool
+}
+
+// RunNode runs the command storage, executor or gateway until ctx ends, beside other nodes in the calling process.
+// It changes no setting of the process, so the log's flags, --otlp-endpoint and --pid-file have no effect.
+func RunNode(ctx context.Context, arguments []string) error {
+	a, root := &app{sharesProcess: true}, &cobra.Command{SilenceErrors: true, SilenceUsage: true}
+	root.PersistentFlags().StringVar(&a.socket, "socket", "", "")
+	root.AddCommand(a.newStorageCommand(), a.newExecutorCommand(), a.newGatewayCommand())
+	root.SetArgs(arguments)
+	return root.ExecuteContext(ctx)
 }
 
 // newNodeCommand returns a command that runs a node in the foreground.
 func (a *app) newNodeCommand(name, description, example, defaultListenAddress string, settings nodeSettings, run func(context.Context) error) *cobra.Command {
-	var configPath, pidPath, logFormat string
+	var configPath, pidPath, logFormat, otlpEndpoint string
 	var logLevel slog.Level
 	var command *cobra.Command
 	command = a.newCommand(name, description+settingsHelp, example, func(ctx context.Context, _ []string) error {
@@ -45,9 +58,16 @@ func (a *app) newNodeCommand(name, description, example, defaultListenAddress st
 		if err := applyConfigFile(command.Flags(), configPath); err != nil {
 			return err
 		}
-		if *settings.dataDirectory == "" || *settings.identityDirectory == "" && !command.Flags().Changed("cert-file") {
+		hasIdentity := *settings.identityDirectory != "" || command.Flags().Changed("cert-file")
+		if !hasIdentity && settings.isStateless {
+			return newUsageError("--identity-dir is required")
+		} else if !hasIdentity || *settings.dataDirectory == "" && !settings.isStateless {
 			return newUsageError("--data-dir and --identity-dir are required")
 		}
+		if a.sharesProcess {
+			return run(ctx)
+		}
+		a.restoreGCPercent()
 		catchBrokenPipe() // A node outlives the reader of its log.
 		options := &slog.HandlerOptions{Level: logLevel}
 		var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
@@ -61,6 +81,11 @@ func (a *app) newNodeCommand(name, description, example, defaultListenAddress st
 			}
 		}
 		slog.Info("starting", "role", name, "version", getVersion(), "pid", os.Getpid())
+		stopExport, err := tracing.StartExport(ctx, otlpEndpoint, "snapws-"+name, getVersion())
+		if err != nil {
+			return newUsageError("export traces: %w", err)
+		}
+		defer stopExport()
 		memorylimit.Apply()
 		raiseTimerSlack()
 		if err := restartWhileDiskIsFull(ctx, run); err != nil && (ctx.Err() == nil || !errors.Is(err, ctx.Err()) && !errors.Is(err, context.Cause(ctx))) {
@@ -76,6 +101,7 @@ func (a *app) newNodeCommand(name, description, example, defaultListenAddress st
 	flags.StringVar(settings.listenAddress, "listen", defaultListenAddress, "`address` that serves other nodes, with mutual TLS")
 	flags.StringVar(&settings.metrics.Address, "metrics-listen", "", "`address` that serves /metrics, /healthz and /readyz, without TLS")
 	flags.BoolVar(&settings.metrics.ServesProfiles, "pprof", false, "also serve /debug/pprof on --metrics-listen, to whoever can connect there")
+	flags.StringVar(&otlpEndpoint, "otlp-endpoint", "", "base `URL` of the OTLP/HTTP collector of spans (default $OTEL_EXPORTER_OTLP_ENDPOINT, else none)")
 	flags.StringVar(&pidPath, "pid-file", "", "write the process ID to this `file`, and lock it")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 	addChoiceFlag(command, &logFormat, "log-format", "format of the log (default text)", "text", "json")
@@ -107,6 +133,9 @@ func isSetting(flag *pflag.Flag) bool {
 func applyEnvironment(flags *pflag.FlagSet) error {
 	var err error
 	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Name == "ca-file" && flags.Changed("identity-dir") {
+			return // SNAPWS_CA_FILE is then meant for the clients in the same shell.
+		}
 		variable := "SNAPWS_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 		if value := os.Getenv(variable); err == nil && value != "" && !flag.Changed && isSetting(flag) {
 			if setErr := flags.Set(flag.Name, value); setErr != nil {

@@ -50,21 +50,26 @@ its argv, or this command, is run again. Without --detach, a signal stops the cl
 		`snapws dev up --detach
 snapws dev up --dir /tmp/cluster --storage 3 --executors 2 --storage-flag=--retention=1m`,
 		func(ctx context.Context, _ []string) error {
-			for name, count := range map[string]int{"storage": config.StorageCount, "executors": config.ExecutorCount} {
+			for name, count := range map[string]int{"storage": config.StorageCount, "executors": config.ExecutorCount, "cells": config.CellCount} {
 				if command.Flags().Changed(name) && count < 1 {
 					return newUsageError("--%s is %d, expected 1 or more", name, count)
 				}
 			}
 			config.StorageFlags, config.ExecutorFlags = splitFlags(config.StorageFlags), splitFlags(config.ExecutorFlags)
+			config.GatewayFlags = splitFlags(config.GatewayFlags)
 			cluster, err := devcluster.Up(ctx, config)
 			if err != nil {
 				return err
 			}
 			executors := cluster.GetNodes(identity.Executor)
 			err = a.printResult(map[string]any{"ready": true, "dir": cluster.Directory, "socket": executors[0].Socket, "nodes": cluster.Nodes}, func(out *textWriter) {
-				out.printLine("Cluster ready in %s (storage nodes: %d, executors: %d)", formatPath(cluster.Directory), len(cluster.Nodes)-len(executors), len(executors))
+				out.printLine("Cluster ready in %s (storage nodes: %d, executors: %d)",
+					formatPath(cluster.Directory), len(cluster.GetNodes(identity.Storage)), len(executors))
 				if config.Directory != devcluster.GetDefaultDirectory() {
 					out.printLine("To use it: export SNAPWS_SOCKET=%s", formatPath(executors[0].Socket))
+				}
+				for _, node := range cluster.GetNodes(devcluster.Gateway) {
+					out.printLine("Gateway %s (CA file %s, signing key %s)", node.URL, formatPath(node.CAFile), formatPath(node.SigningKeyFile))
 				}
 			})
 			if detach {
@@ -85,13 +90,16 @@ snapws dev up --dir /tmp/cluster --storage 3 --executors 2 --storage-flag=--rete
 		})
 	addClusterDirectoryFlag(command, &config.Directory)
 	flags := command.Flags()
-	flags.IntVar(&config.StorageCount, "storage", 0, fmt.Sprintf("number of storage nodes (default %d)", devcluster.DefaultNodeCount))
+	flags.IntVar(&config.StorageCount, "storage", 0, fmt.Sprintf("number of storage nodes in each cell (default %d)", devcluster.DefaultNodeCount))
+	flags.IntVar(&config.CellCount, "cells", 0, "number of cells; a higher one adds cells to an existing cluster (default 1)")
 	flags.IntVar(&config.ExecutorCount, "executors", 0, fmt.Sprintf("number of executors (default %d)", devcluster.DefaultNodeCount))
+	flags.IntVar(&config.GatewayCount, "gateways", 0, "number of gateways (default none)")
 	flags.StringVar(&config.BackupName, "backup", "", "`name` of the backup that a new cluster starts from")
 	flags.StringVar(&config.BackupLocation, "backup-location", "", "the `location` of that backup")
 	flags.BoolVar(&detach, "detach", false, "return once the cluster is ready, and leave it running")
 	flags.StringArrayVar(&config.StorageFlags, "storage-flag", nil, "pass `FLAG` to every storage node (repeatable; kept for restarts)")
 	flags.StringArrayVar(&config.ExecutorFlags, "executor-flag", nil, "pass `FLAG` to every executor (repeatable; kept for restarts)")
+	flags.StringArrayVar(&config.GatewayFlags, "gateway-flag", nil, "pass `FLAG` to every gateway (repeatable; kept for restarts)")
 	return command
 }
 

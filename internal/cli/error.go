@@ -130,6 +130,8 @@ func formatCommitCommand(socket, directory string, options client.CommitOptions)
 		words = append(words, "--require-head")
 	}
 	addFlag("replayed-changes", string(cmp.Or(options.ReplayedChanges, client.ReplayedSkip)))
+	addFlag("save", options.Save...)
+	addFlag("omit", options.Omit...)
 	addFlag("author", options.Author)
 	addFlag("message", options.Message)
 	return strings.Join(words, " ")

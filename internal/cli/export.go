@@ -41,6 +41,7 @@ The stream goes to standard output, also with --json, unless --output is given.`
 			return a.printResult(map[string]any{"output": outputPath}, func(out *textWriter) { out.printLine("Wrote %s", formatPath(outputPath)) })
 		})
 	addGenerationFlag(command.Flags(), &options.Generation)
+	addReadCheckpointFlag(command, &options.Checkpoint)
 	addNameFlag(command.Flags(), &outputPath, "output", "write the stream to `FILE`: atomically, or through it if it is a FIFO, a device or a symbolic link")
 	command.Flags().BoolVar(&options.PreserveSetuid, "preserve-setuid", false, "keep the set-user-ID and set-group-ID bits of files, which any run can set")
 	return command

@@ -35,6 +35,7 @@ func (a *app) newLsCommand() *cobra.Command {
 			})
 		})
 	addGenerationFlag(command.Flags(), &options.Generation)
+	addReadCheckpointFlag(command, &options.Checkpoint)
 	command.Flags().BoolVar(&options.Recursive, "recursive", false, "list all descendants")
 	return command
 }
@@ -67,6 +68,7 @@ No symbolic link is followed.`,
 		})
 	flags := command.Flags()
 	addGenerationFlag(flags, &options.Generation)
+	addReadCheckpointFlag(command, &options.Checkpoint)
 	flags.Func("offset", "skip the first `N` bytes", func(text string) error { return parseByteCount(text, &options.Offset) })
 	flags.Func("length", "write at most `N` bytes (default all)", func(text string) error {
 		options.Length = new(int64)
@@ -83,39 +85,12 @@ func parseByteCount(text string, count *int64) (err error) {
 	return nil
 }
 
-func (a *app) newPutCommand() *cobra.Command {
-	var options client.PutOptions
-	command := a.newClientCommand("put WS PATH", `Commit one file from standard input without a mount
-
-It is refused (exit 3) if another commit changed PATH, or its atomic group, after
---base-generation. It creates missing directories, and keeps a file's mode.`,
-		"snapws put notes docs/plan.md --base-generation 7 -m 'Edit the plan' <plan.md\nsnapws put notes old.md --base-generation 8 --delete",
-		func(ctx context.Context, executor *client.Client, arguments []string) error {
-			if options.BaseGeneration == 0 {
-				return newUsageError("--base-generation is required")
-			}
-			return a.printCommitted(executor.Put(ctx, arguments[0], arguments[1], newInterruptibleInput(ctx, os.Stdin), options))
-		})
-	flags := command.Flags()
-	flags.Func("base-generation", "the generation `N` that the change was made to (required)", func(text string) (err error) {
-		options.BaseGeneration, err = parseGeneration(text)
-		return err
-	})
-	flags.BoolVar(&options.Delete, "delete", false, "delete the file or symbolic link, and read no input")
-	flags.StringVarP(&options.Message, "message", "m", "", "the commit's message")
-	flags.StringVar(&options.Author, "author", "", "the commit's author (default the caller's user and executor names)")
-	addRequestIDFlag(flags, &options.RequestID)
-	addWorkspaceIDFlag(flags, &options.WorkspaceID)
-	addGenerationIDFlag(flags, &options.GenerationID)
-	return command
-}
-
 func addWorkspaceIDFlag(flags *pflag.FlagSet, workspaceID *string) {
 	addNameFlag(flags, workspaceID, "workspace-id", "fail unless WS still has the `ID` that cat, ls or watch gave as workspace_id")
 }
 
 func addGenerationIDFlag(flags *pflag.FlagSet, generationID *string) {
-	addNameFlag(flags, generationID, "generation-id", "fail unless generation N has the `ID` that came with it as generation_id")
+	addNameFlag(flags, generationID, "generation-id", "the `ID` that came with generation N as generation_id (required with N)")
 }
 
 // printCommitted prints the result of commit or put.
@@ -124,6 +99,9 @@ func (a *app) printCommitted(result client.CommitResult, err error) error {
 		return err
 	}
 	return a.printApplied(result, func(out *textWriter) {
+		for _, path := range result.MergedPaths {
+			out.printLine("merged    %s", formatPath(path))
+		}
 		if out.printSkipped(result.Skipped); result.Replayed {
 			out.printLine("Replayed: an earlier request with this ID gave generation %d of %s, and this command saved nothing", result.Generation, result.Workspace)
 		} else if result.Changed {

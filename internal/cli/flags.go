@@ -89,15 +89,25 @@ func addSizeFlag(flags *pflag.FlagSet, target *int64, name, usage string) {
 	})
 }
 
+// addSizeLimitFlag adds a flag that leaves limit nil unless it is given, and accepts 0.
+func addSizeLimitFlag(flags *pflag.FlagSet, limit **int64, name, usage string) {
+	flags.Func(name, usage, func(text string) (err error) {
+		if *limit = new(int64); text != "0" {
+			**limit, err = parseSize(text)
+		}
+		return err
+	})
+}
+
 // addMountFlags adds the flags that mount and run share.
 func addMountFlags(command *cobra.Command, options *client.MountOptions) {
 	flags := command.Flags()
 	addGenerationFlag(flags, &options.Generation)
 	flags.BoolVar(&options.ReadOnly, "read-only", false, "refuse writes")
-	flags.Bool("complete", false, "the default: wait until every byte is local, so that the mount needs no network")
-	flags.BoolVar(&options.Lazy, "lazy", false, "return before the files' bytes are local")
+	flags.BoolVar(&options.Complete, "complete", false, "wait until every byte is local, so that the mount needs no network")
+	flags.BoolVar(&options.Lazy, "lazy", false, "read on demand on any kernel, through the device server until the unmount")
 	command.MarkFlagsMutuallyExclusive("complete", "lazy")
-	addSizeFlag(flags, &options.SizeLimit, "size-limit", "fail the run's writes beyond `BYTES` with ENOSPC (default the executor's --mount-size-limit)")
+	addSizeFlag(flags, &options.SizeLimit, "size-limit", "fail the run's writes beyond `BYTES` with EDQUOT (default the executor's --mount-size-limit)")
 	flags.Func("owner", "give the files to `UID:GID` (default the caller)", func(text string) error {
 		uidText, gidText, _ := strings.Cut(text, ":")
 		uid, uidErr := strconv.ParseUint(uidText, 10, 32)
@@ -108,6 +118,7 @@ func addMountFlags(command *cobra.Command, options *client.MountOptions) {
 		options.Owner = &client.Owner{UID: uint32(uid), GID: uint32(gid)}
 		return nil
 	})
+	flags.StringArrayVar(&options.TrackReads, "track-reads", nil, "refuse a commit if another changed a match of `GLOB` that the run read or listed (repeatable)")
 	options.Labels = addLabelFlag(flags, "attach `KEY=VALUE` to the mount (repeatable)")
 }
 
@@ -124,15 +135,28 @@ func addLabelFlag(flags *pflag.FlagSet, usage string) map[string]string {
 	return labels
 }
 
+func addPreconditionFlags(flags *pflag.FlagSet, requireUnchanged *[]string, requireHead *bool) {
+	flags.StringArrayVar(requireUnchanged, "require-unchanged", nil, "also refuse if another commit changed `PATH` or a descendant of it (repeatable)")
+	flags.BoolVar(requireHead, "require-head", false, "also refuse if another commit changed any path")
+}
+
+func addAcceptTornFilesFlag(flags *pflag.FlagSet, target *bool) {
+	flags.BoolVar(target, "accept-torn-files", false, "take the mount's files as they are, although a power loss may have left them incomplete")
+}
+
 // addCommitFlags adds the flags that commit and run share.
 func addCommitFlags(command *cobra.Command, options *client.CommitOptions) {
 	flags := command.Flags()
 	flags.StringVarP(&options.Message, "message", "m", "", "the commit's message")
 	flags.StringVar(&options.Author, "author", "", "the commit's author (default the caller's user and executor names)")
 	addMergeFlag(command, &options.Merge)
-	flags.StringArrayVar(&options.RequireUnchanged, "require-unchanged", nil, "also refuse if another commit changed `PATH` or a descendant of it (repeatable)")
-	flags.BoolVar(&options.RequireHead, "require-head", false, "also refuse if another commit changed any path")
+	addPreconditionFlags(flags, &options.RequireUnchanged, &options.RequireHead)
+	flags.StringArrayVar(&options.Save, "save", nil, "save `PATH` although an exclude or regenerable rule covers it (repeatable)")
+	flags.StringArrayVar(&options.Omit, "omit", nil, "save only the deletion of a file that was moved from `PATH`, or to that excluded path (repeatable)")
 	addRequestIDFlag(flags, &options.RequestID)
+	addAcceptTornFilesFlag(flags, &options.AcceptTornFiles)
+	command.Flags().BoolVar(&options.AcceptSuperseded, "accept-superseded", false, "commit although another copy of the mount's checkpoint has; no file is merged")
+	flags.BoolVar(&options.AcceptStaleReads, "accept-stale-reads", false, "commit although another commit has changed a tracked read")
 	addChoiceFlag(command, &options.ReplayedChanges, "replayed-changes",
 		"what to do with the changes that a replayed commit of the mount left unsaved (default refuse for commit, skip for run)",
 		string(client.ReplayedRefuse), string(client.ReplayedSkip), string(client.ReplayedSave))

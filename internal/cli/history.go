@@ -27,7 +27,7 @@ func (a *app) newLogCommand() *cobra.Command {
 				out.printLine("GENERATION\tBASE\tTIME\tAUTHOR\tTAGS\tMESSAGE")
 				for _, entry := range generations {
 					out.printLine("%d\t%d\t%s\t%s\t%s\t%s", entry.Generation, entry.BaseGeneration, formatTime(entry.Time),
-						entry.Author, strings.Join(entry.Tags, ","), entry.Message)
+						formatAuthor(entry), strings.Join(entry.Tags, ","), entry.Message)
 				}
 			})
 		})
@@ -38,9 +38,26 @@ func (a *app) newLogCommand() *cobra.Command {
 
 func (a *app) newDiffCommand() *cobra.Command {
 	var printsPatch bool
-	command := a.newClientCommand("diff WS FROM TO", "List the paths that differ between two generations",
+	var checkpointID string
+	command := a.newClientCommand("diff WS [FROM] [TO]", "List the paths that differ between two generations, or the changes of a checkpoint",
 		"snapws diff notes 3 7\nsnapws diff notes 3 7 --patch | git apply",
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
+			printChanges := func(changes []client.Change, err error) error {
+				if err != nil {
+					return err
+				}
+				return a.printResult(map[string]any{"changes": changes}, func(out *textWriter) { out.printChanges(changes) })
+			}
+			switch {
+			case checkpointID != "" && len(arguments) > 1:
+				return newUsageError("--checkpoint is compared with its own base, so it takes no FROM and TO")
+			case checkpointID != "" && printsPatch:
+				return a.runStream(ctx, func() error { return executor.ReadCheckpointPatch(ctx, arguments[0], checkpointID, os.Stdout) })
+			case checkpointID != "":
+				return printChanges(executor.DiffCheckpoint(ctx, arguments[0], checkpointID))
+			case len(arguments) < 3:
+				return newUsageError("missing argument %s", []string{"FROM", "TO"}[len(arguments)-1])
+			}
 			from, fromErr := parseGeneration(arguments[1])
 			to, toErr := parseGeneration(arguments[2])
 			if err := errors.Join(fromErr, toErr); err != nil {
@@ -49,12 +66,9 @@ func (a *app) newDiffCommand() *cobra.Command {
 			if printsPatch {
 				return a.runStream(ctx, func() error { return executor.ReadPatch(ctx, arguments[0], from, to, os.Stdout) })
 			}
-			changes, err := executor.Diff(ctx, arguments[0], from, to)
-			if err != nil {
-				return err
-			}
-			return a.printResult(map[string]any{"changes": changes}, func(out *textWriter) { out.printChanges(changes) })
+			return printChanges(executor.Diff(ctx, arguments[0], from, to))
 		})
+	addNameFlag(command.Flags(), &checkpointID, "checkpoint", "compare the checkpoint `ID` with its base, without its excluded paths")
 	command.Flags().BoolVar(&printsPatch, "patch", false, "print the difference in Git's unified format, also with --json")
 	return command
 }
@@ -94,4 +108,12 @@ func (a *app) newTagCommand() *cobra.Command {
 	command.Flags().BoolVar(&deleteTag, "delete", false, "remove the tag")
 	command.MarkFlagsMutuallyExclusive("generation", "delete")
 	return command
+}
+
+// formatAuthor adds the authenticated subject if the caller chose another author.
+func formatAuthor(generation client.Generation) string {
+	if generation.Subject == "" || generation.Subject == generation.Author {
+		return generation.Author
+	}
+	return generation.Author + " (subject " + generation.Subject + ")"
 }

@@ -38,7 +38,11 @@ the workspace's newest or first generation), different, ignored (it is no direct
 failed. It exits 1 if one is different or failed.`,
 		"snapws import /srv/workspaces --prefix team/",
 		func(ctx context.Context, arguments []string) error {
-			outcomes, err := importDirectories(ctx, client.New(a.getSocket()), arguments[0], prefix, max(int(jobCount), 1), func(doneCount, totalCount int) {
+			executor, err := a.newClient()
+			if err != nil {
+				return err
+			}
+			outcomes, err := importDirectories(ctx, executor, arguments[0], prefix, max(int(jobCount), 1), func(doneCount, totalCount int) {
 				if !a.json && isTerminal(os.Stderr) {
 					fmt.Fprintf(os.Stderr, "%d of %d workspaces\r", doneCount, totalCount)
 				}
@@ -71,7 +75,7 @@ func importDirectories(
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%w", err)
 	}
-	workspaces, err := executor.ListWorkspaces(ctx)
+	workspaces, err := executor.ListWorkspacesWithPrefix(ctx, prefix)
 	if err != nil {
 		return nil, err
 	}

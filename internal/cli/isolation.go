@@ -1,15 +1,11 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,8 +14,9 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/dev/devcluster"
 	"github.com/quillfern/snapws/internal/executor/runguard"
-	"github.com/quillfern/snapws/internal/executor/runner"
 	"github.com/quillfern/snapws/internal/platform/localpath"
+	"github.com/quillfern/snapws/internal/platform/runroot"
+	"github.com/quillfern/snapws/internal/runner"
 )
 
 const (
@@ -28,41 +25,17 @@ const (
 	maxOtherExecutorCalls = 64
 )
 
-// createRunDirectory creates a directory for one run's mounts. Its parent holds all isolated runs of this user under
-// scratchDirectory, so one cover over the parent hides the runs that start later too, on every backend.
-func createRunDirectory(scratchDirectory string) (string, error) {
-	parent, err := localpath.MakeAbsolute(cmp.Or(scratchDirectory, os.TempDir()) + "/" + fmt.Sprint(runguard.ParentPrefix, os.Geteuid()))
-	if err == nil {
-		err = os.MkdirAll(filepath.Dir(parent), 0o755)
+// createScratchDirectory returns the parent of one run's mounts, which is in this user's root below scratchDirectory.
+// With usesNamespace it is a new directory that no other user may search, since the command reaches its mount through a bind mount.
+func createScratchDirectory(scratchDirectory string, usesNamespace bool) (string, error) {
+	directory, err := runroot.Create(scratchDirectory)
+	if err == nil && usesNamespace {
+		directory, err = os.MkdirTemp(directory, "")
 	}
-	for err == nil {
-		if err = os.Mkdir(parent, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-			break
-		}
-		var directory string
-		if directory, err = os.MkdirTemp(parent, ""); errors.Is(err, fs.ErrNotExist) && !isSymlink(parent) {
-			err = nil // The last other run has just removed parent.
-		} else if err == nil {
-			// The check comes last, because parent cannot be removed and replaced once it is not empty.
-			if info, err := os.Lstat(parent); err == nil && info.Mode()&(fs.ModeType|0o077) == fs.ModeDir && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() {
-				return directory, nil
-			}
-			err = errors.Join(fmt.Errorf("%q must be a directory of this user with mode 0700", parent), os.Remove(directory))
-		}
+	if err != nil {
+		return "", apierror.New(apierror.InvalidArgument, "cannot use the scratch directory; choose another with --scratch-dir: %w", err)
 	}
-	return "", apierror.New(apierror.InvalidArgument, "cannot use the scratch directory; choose another with --scratch-dir: %w", err)
-}
-
-func isSymlink(path string) bool {
-	_, err := os.Readlink(path)
-	return err == nil
-}
-
-// removeRunDirectory leaves a directory that holds a kept mount, and a parent that holds another run.
-func removeRunDirectory(directory string) {
-	if os.Remove(directory) == nil {
-		_ = os.Remove(filepath.Dir(directory))
-	}
+	return directory, nil
 }
 
 // listHiddenPaths returns what a run in runDirectory, whose executor is at socket, must not reach.
@@ -78,7 +51,7 @@ func listHiddenPaths(ctx context.Context, executor *client.Client, socket, runDi
 		socket = resolved
 	}
 	mountSockets := hidden.Sockets
-	hidden.Directories, hidden.Sockets = append(hidden.Directories, filepath.Dir(runDirectory)), []string{socket}
+	hidden.Directories, hidden.Sockets = append(hidden.Directories, filepath.Dir(runDirectory), runguard.GetRegistry(uint32(os.Geteuid()))), []string{socket}
 	if cluster, err := devcluster.Load(filepath.Dir(filepath.Dir(socket))); err == nil {
 		addDevelopmentCluster(ctx, &hidden, cluster, socket)
 	}

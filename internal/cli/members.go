@@ -11,6 +11,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/admin/adminclient"
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/cellclient"
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/cluster/transport"
@@ -45,7 +46,7 @@ func (a *app) newClusterRemoveCommand() *cobra.Command {
 
 It returns once other nodes hold the node's packs and the node no longer votes.
 Its name is then revoked. Only then stop the node and erase its disk.
-Use the identity of any storage node.
+Use the identity of any storage node of its cell.
 The change continues if the command is interrupted; run it again to wait.`,
 		"snapws cluster remove storage-3 --identity-dir /etc/snapws/storage",
 		func(ctx context.Context, _ *identity.Identity, storage *storageclient.Client, arguments []string) (membershipCall, error) {
@@ -68,24 +69,42 @@ func findMemberByName(membership *pb.Membership, name string) *pb.Member {
 	return nil
 }
 
+func connectToStorage(identityDirectory string) (*identity.Identity, *cellclient.Set, error) {
+	self, err := identity.Load(identityDirectory)
+	if err != nil {
+		return nil, nil, apierror.New(apierror.InvalidArgument, "%w", err)
+	}
+	cells, err := adminclient.OpenCells(self, transport.NewClient(self, identity.Storage))
+	if err != nil {
+		return nil, nil, apierror.New(apierror.InvalidArgument, "%w", err)
+	}
+	return self, cells, nil
+}
+
 // newAdministratorCommand returns a command that calls the storage nodes directly, because an executor's identity may not change the membership.
+// It acts in the cell of that identity.
 func (a *app) newAdministratorCommand(usage, description, example string,
 	run func(context.Context, *identity.Identity, *storageclient.Client, []string) error,
+) *cobra.Command {
+	return a.newCellsCommand(usage, description, example, func(ctx context.Context, self *identity.Identity, cells *cellclient.Set, arguments []string) error {
+		return run(ctx, self, cells.GetHome().Storage, arguments)
+	})
+}
+
+// newCellsCommand is newAdministratorCommand for a command that spans the cells.
+func (a *app) newCellsCommand(usage, description, example string,
+	run func(context.Context, *identity.Identity, *cellclient.Set, []string) error,
 ) *cobra.Command {
 	var identityDirectory string
 	command := a.newCommand(usage, description, example, func(ctx context.Context, arguments []string) error {
 		if identityDirectory == "" {
 			return newUsageError("--identity-dir is required")
 		}
-		self, err := identity.Load(identityDirectory)
+		self, cells, err := connectToStorage(identityDirectory)
 		if err != nil {
-			return apierror.New(apierror.InvalidArgument, "%w", err)
+			return err
 		}
-		storage, err := adminclient.New(self, transport.NewClient(self, identity.Storage))
-		if err != nil {
-			return apierror.New(apierror.InvalidArgument, "%w", err)
-		}
-		return run(ctx, self, storage, arguments)
+		return run(ctx, self, cells, arguments)
 	})
 	command.Flags().StringVar(&identityDirectory, "identity-dir", "", "`directory` of a storage node's certificate (required)")
 	return command

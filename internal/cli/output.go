@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -62,9 +64,28 @@ func (w *textWriter) printChanges(changes []client.Change) {
 }
 
 func (w *textWriter) printSkipped(skipped []client.SkippedPath) {
-	for _, path := range skipped {
-		w.printLine("skipped   %s (%s)", formatPath(path.Path), path.Reason)
+	for _, line := range describeSkipped(skipped) {
+		w.printLine("skipped   %s (%s)", line.Path, line.Reason)
 	}
+}
+
+// maxSkippedLines bounds the printed paths of one reason. A run that installs dependencies skips thousands.
+const maxSkippedLines = 50
+
+// describeSkipped formats the first paths of each reason, and then counts the others.
+func describeSkipped(skipped []client.SkippedPath) (lines []client.SkippedPath) {
+	counts := map[string]int{}
+	for _, path := range skipped {
+		if counts[path.Reason]++; counts[path.Reason] <= maxSkippedLines {
+			lines = append(lines, client.SkippedPath{Path: formatPath(path.Path), Reason: path.Reason})
+		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(counts)) {
+		if count := counts[reason] - maxSkippedLines; count > 0 {
+			lines = append(lines, client.SkippedPath{Path: fmt.Sprintf("%d more, which --json lists", count), Reason: reason})
+		}
+	}
+	return lines
 }
 
 func (w *textWriter) printUnreported(commit client.UnreportedCommit) {

@@ -75,12 +75,16 @@ func (a *app) issueIdentities(authority *provision.Authority, subjects []identit
 func (a *app) newClusterInitCommand() *cobra.Command {
 	var flags issuer
 	var backupName string
+	var cell *int
 	command := a.newCommand("init NAME,ZONE,HOST:PORT...", `Create a cluster's CA, and the identities of its founding storage nodes
 
 Each argument describes one storage node. Their identities are written to nodes/NAME in
---dir. Keep that directory secret and backed up: no node needs the CA's key.`,
+--dir. Keep that directory secret and backed up: no node needs the CA's key.
+With --cell, the nodes found the next cell under the CA in --dir, or restore one from --backup.`,
 		`snapws cluster init --dir ca \
-  storage-0,a,10.0.1.10:7400 storage-1,b,10.0.2.10:7400 storage-2,c,10.0.3.10:7400`,
+  storage-0,a,10.0.1.10:7400 storage-1,b,10.0.2.10:7400 storage-2,c,10.0.3.10:7400
+snapws cluster init --dir ca --cell 1 \
+  storage-3,a,10.0.1.11:7400 storage-4,b,10.0.2.11:7400 storage-5,c,10.0.3.11:7400`,
 		func(_ context.Context, arguments []string) error {
 			var members []*pb.Member
 			var subjects []identity.Subject
@@ -92,16 +96,40 @@ Each argument describes one storage node. Their identities are written to nodes/
 				members = append(members, &pb.Member{Name: fields[0], Zone: fields[1], Address: fields[2]})
 				subjects = append(subjects, identity.Subject{Name: fields[0], Zone: fields[1], Role: identity.Storage})
 			}
-			authority, err := provision.CreateAuthority(flags.directory, members, backupName)
+			authority, err := foundCell(flags.directory, cell, members, backupName)
 			if err != nil {
 				return err
 			}
-			return a.issueIdentities(authority, subjects, flags.validity,
-				"Copy each directory to its node, run 'snapws cluster bootstrap' there once, and start the node.")
+			nextStep := "Copy each directory to its node, run 'snapws cluster bootstrap' there once, and start the node."
+			if cell != nil && *cell > 0 {
+				nextStep += " Then run 'snapws cluster add-cell' on one."
+			}
+			return a.issueIdentities(authority, subjects, flags.validity, nextStep)
 		})
 	flags.addFlags(command)
 	addNameFlag(command.Flags(), &backupName, "backup", "`name` of the backup that the cluster starts from")
+	addCellFlag(command.Flags(), &cell, "found or restore the cell with index `N`, under an existing CA")
 	return command
+}
+
+// foundCell creates the CA too, unless cell is set or is 0 in a directory without one.
+func foundCell(directory string, cell *int, members []*pb.Member, backupName string) (*provision.Authority, error) {
+	authority, err := provision.LoadAuthority(directory)
+	if cell == nil || *cell == 0 && apierror.HasCode(err, apierror.NotFound) {
+		return provision.CreateAuthority(directory, members, backupName)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := authority.FoundCell(*cell, members, backupName); err != nil {
+		return nil, err
+	}
+	subjects, err := authority.ListNodes(nil)
+	for _, subject := range subjects { // Their directories may not have been copied yet.
+		if err == nil && subject.Role == identity.Storage {
+			err = authority.WriteOtherCells(authority.GetNodeDirectory(subject.Name))
+		}
+	}
+	return authority, err
 }
 
 func (a *app) newClusterBootstrapCommand() *cobra.Command {
@@ -129,6 +157,7 @@ start. Never run it again: a node that lost its disk, or joins later, is just st
 func (a *app) newClusterIssueCommand() *cobra.Command {
 	var flags issuer
 	var zone, address string
+	cell := new(0)
 	role := identity.Executor
 	command := a.newCommand("issue NAME...", `Create the identities of new executors, or of a storage node that will join
 
@@ -136,8 +165,8 @@ Names are unique in a cluster: two running nodes must never share an identity.`,
 		`snapws cluster issue --dir ca --zone a executor-0 executor-3
 snapws cluster issue --dir ca --role storage --zone a --address 10.0.1.11:7400 storage-3`,
 		func(_ context.Context, names []string) error {
-			if isStorage := role == identity.Storage; isStorage != (address != "") || isStorage && len(names) > 1 {
-				return newUsageError("--role storage takes --address and one name, and an executor has no --address")
+			if isStorage := role == identity.Storage; isStorage != (address != "") || isStorage && len(names) > 1 || !isStorage && *cell != 0 {
+				return newUsageError("--role storage takes --address and one name, and an executor has no --address or --cell")
 			}
 			authority, err := provision.LoadAuthority(flags.directory)
 			if err != nil {
@@ -154,7 +183,7 @@ snapws cluster issue --dir ca --role storage --zone a --address 10.0.1.11:7400 s
 			nextStep := "Copy each directory to its executor, and start it."
 			if role == identity.Storage {
 				member := &pb.Member{Name: names[0], Zone: zone, Address: address}
-				if authority, err = provision.RegisterMember(flags.directory, member); err != nil {
+				if authority, err = provision.RegisterMember(flags.directory, *cell, member); err != nil {
 					return err
 				}
 				subjects[0].NodeID = member.GetId()
@@ -166,6 +195,7 @@ snapws cluster issue --dir ca --role storage --zone a --address 10.0.1.11:7400 s
 	addChoiceFlag(command, &role, "role", "the nodes' role (default executor)", string(identity.Executor), string(identity.Storage))
 	addNameFlag(command.Flags(), &zone, "zone", "the nodes' `zone` (required)")
 	addNameFlag(command.Flags(), &address, "address", "`HOST:PORT` at which the storage node is reached")
+	addCellFlag(command.Flags(), &cell, "index `N` of the cell that the storage node joins (default 0)")
 	requireFlags(command, "zone")
 	return command
 }

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +15,7 @@ func (a *app) newUsageCommand() *cobra.Command {
 	return a.newClientCommand("usage [WS]", `Show the size of a workspace, or of each one
 
 LOGICAL is the sum of the newest generation's file sizes. STORED is compressed,
-includes history, and excludes what a fork inherits.`, "snapws usage\nsnapws usage notes --json",
+includes history, and excludes CHECKPOINTS and what a fork inherits.`, "snapws usage\nsnapws usage notes --json",
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
 			var workspace string
 			if len(arguments) > 0 {
@@ -25,9 +28,10 @@ includes history, and excludes what a fork inherits.`, "snapws usage\nsnapws usa
 				return err
 			}
 			return a.printResult(map[string]any{"workspaces": usages}, func(out *textWriter) {
-				out.printLine("WORKSPACE\tENTRIES\tLOGICAL\tSTORED")
+				out.printLine("WORKSPACE\tENTRIES\tLOGICAL\tSTORED\tCHECKPOINTS\tMETADATA")
 				for _, usage := range usages {
-					out.printLine("%s\t%d\t%d\t%d", usage.Workspace, usage.EntryCount, usage.LogicalBytes, usage.StoredBytes)
+					out.printLine("%s\t%d\t%d\t%d\t%d\t%d",
+						usage.Workspace, usage.EntryCount, usage.LogicalBytes, usage.StoredBytes, usage.CheckpointBytes, usage.MetadataBytes)
 				}
 			})
 		})
@@ -53,19 +57,33 @@ generation. Backups are not touched.`, "snapws purge notes --before 42",
 	return command
 }
 
+const unknownNameNotice = "No workspace has this name, so none was purged; check its spelling. The purge covers only what has expired"
+
 func (a *app) printPurged(result client.PurgeResult, err error) error {
 	if err != nil {
 		return err
 	}
+	if result.UnknownName && a.json {
+		fmt.Fprintln(&a.stderr, "snapws: "+unknownNameNotice)
+	}
 	return a.printApplied(result, func(out *textWriter) {
-		out.printLine("Purged %d generation(s)", result.PurgedGenerations)
+		erased := "The content"
+		if result.UnknownName {
+			erased = "Expired content"
+			out.printLine(unknownNameNotice)
+		} else {
+			out.printLine("Purged %d generation(s)", result.PurgedGenerations)
+		}
 		if len(result.Remaining) == 0 {
-			out.printLine("The content is erased everywhere but in backups")
+			out.printLine("%s is erased everywhere but in backups", erased)
 			return
 		}
 		out.printLine("These may still hold the content; repeat the command to check again:")
 		for _, holder := range result.Remaining {
-			out.printLine("%s\t%s", holder.Kind, holder.Name)
+			out.printLine("%s\t%s", holder.Kind, cmp.Or(holder.Name, "(not shown to this token)"))
+		}
+		if slices.ContainsFunc(result.Remaining, func(holder client.ContentHolder) bool { return holder.Kind == "unknown_origin" }) {
+			out.printLine("An operator resolves unknown_origin with snapws cluster declare-origins")
 		}
 	})
 }

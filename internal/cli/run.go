@@ -14,8 +14,8 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/cgroup"
 	"github.com/quillfern/snapws/internal/executor/runguard"
-	"github.com/quillfern/snapws/internal/executor/runner"
 	"github.com/quillfern/snapws/internal/platform/localpath"
+	"github.com/quillfern/snapws/internal/runner"
 )
 
 type runReport struct {
@@ -74,11 +74,10 @@ snapws run notes --at /workspace --owner 1000:1000 --retries 3 -- ./agent`,
 				}
 			}
 			options.CreatesSockets, spec.UsesNamespace = true, !skipsIsolation
-			if spec.UsesNamespace {
-				if options.ScratchDirectory, err = createRunDirectory(options.ScratchDirectory); err != nil {
-					return err
-				}
-				defer removeRunDirectory(options.ScratchDirectory)
+			if options.ScratchDirectory, err = createScratchDirectory(options.ScratchDirectory, spec.UsesNamespace); err != nil {
+				return err
+			} else if spec.UsesNamespace {
+				defer os.Remove(options.ScratchDirectory) // It stays if it holds a kept mount.
 			}
 			// Without a cgroup the command still runs, and its live rebases are refused.
 			if spec.Cgroup, _ = cgroup.CreateChild(cgroup.AnyVersion); spec.Cgroup != nil {
@@ -101,6 +100,7 @@ snapws run notes --at /workspace --owner 1000:1000 --retries 3 -- ./agent`,
 	addLifetimeFlags(command, &options.Mount, "1h, which run renews")
 	flags.BoolVar(&options.DiscardOnFailure, "discard-on-failure", false, "keep no mount after a failure or a conflict, unless the commit's outcome is unknown")
 	addCommitFlags(command, &options.Commit)
+	flags.BoolVar(&options.Propose, "propose", false, "end with a proposal for 'snapws merge' in place of a commit")
 	addNameFlag(flags, &spec.At, "at", "show the snapshot at `PATH` (default "+runner.DefaultAt+")")
 	flags.BoolVar(&skipsIsolation, "no-isolation", false, "use no namespace, unless for --at: CMD sees a new path each time, and has all the access of its user")
 	flags.IntVar(&options.Retries, "retries", 0, "after a conflict, rerun on a new snapshot up to `N` times")
@@ -118,8 +118,12 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 	report.RunResult, err = executor.Run(ctx, workspace, options, func(ctx context.Context, mount client.Mount) error {
 		a.progress.clear()
 		spec.Directory, spec.Socket = mount.Path, mount.Socket
-		if isRoot := os.Geteuid() == 0 && (spec.Owner == nil || spec.Owner.UID == 0); spec.UsesNamespace && !isRoot {
-			guard, removeGuard, err := runguard.Listen(mount.Path)
+		ownerID := uint32(os.Geteuid())
+		if ownerID == 0 && spec.Owner != nil {
+			ownerID = spec.Owner.UID
+		}
+		if spec.UsesNamespace && ownerID != 0 {
+			guard, removeGuard, err := runguard.Listen(mount.Path, ownerID)
 			if err != nil {
 				return err
 			}
@@ -165,10 +169,13 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 		return a.printApplied(report, nil)
 	}
 	// Standard output belongs to the command.
-	for _, skipped := range report.Skipped {
-		fmt.Fprintf(&a.stderr, "snapws: skipped %s (%s)\n", formatPath(skipped.Path), escapeText(skipped.Reason))
+	for _, skipped := range describeSkipped(report.Skipped) {
+		fmt.Fprintf(&a.stderr, "snapws: skipped %s (%s)\n", skipped.Path, escapeText(skipped.Reason))
 	}
-	if report.KeptPath != "" {
+	if !report.KeptUntil.IsZero() {
+		fmt.Fprintf(&a.stderr, "snapws: the executor has not confirmed that the mount is kept at %s; it can expire from %s on, unless you run 'snapws renew' "+
+			"on it with --ttl 0\n", formatPath(report.KeptPath), formatTime(report.KeptUntil))
+	} else if report.KeptPath != "" {
 		fmt.Fprintf(&a.stderr, "snapws: the mount is kept at %s\n", formatPath(report.KeptPath))
 	}
 	for _, path := range report.LeftPaths {
@@ -176,7 +183,9 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 			fmt.Fprintf(&a.stderr, "snapws: the mount at %s could not be removed\n", formatPath(path))
 		}
 	}
-	if err == nil && report.Replayed && !report.Changed {
+	if err == nil && report.Checkpoint != "" {
+		fmt.Fprintf(&a.stderr, "snapws: proposed checkpoint %s of %s\n", report.Checkpoint, escapeText(workspace))
+	} else if err == nil && report.Replayed && !report.Changed {
 		fmt.Fprintf(&a.stderr, "snapws: an earlier request with this ID changed nothing in %s\n", escapeText(workspace))
 	} else if err == nil && report.Replayed {
 		fmt.Fprintf(&a.stderr, "snapws: an earlier request with this ID committed generation %d of %s\n", report.Generation, escapeText(workspace))

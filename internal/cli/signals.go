@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quillfern/snapws/internal/executor/runner"
+	"github.com/quillfern/snapws/internal/runner"
 )
 
 // signalDeliveryTimeout bounds waitForSignalDelivery, in case a thread blocks a signal for another reason than its handler.

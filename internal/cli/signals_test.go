@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/executor/runner"
+	"github.com/quillfern/snapws/internal/runner"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -68,7 +68,7 @@ func TestPendingSignalAtEOFAbortsTheUpload(t *testing.T) {
 	defer server.Close()
 	defer func(original *os.File) { os.Stdin = original }(os.Stdin)
 
-	for _, arguments := range [][]string{{"put", "ws", "file", "--base-generation=1"}, {"create", "ws", "--from-tar=-"}} {
+	for _, arguments := range [][]string{{"put", "ws", "file", "--accept-pipe", "--base-generation=1", "--generation-id=00"}, {"create", "ws", "--from-tar=-"}} {
 		for _, isSignalPending := range []bool{false, true} {
 			reader, writer, err := os.Pipe()
 			require.NoError(t, err)

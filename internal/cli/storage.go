@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os"
 	"runtime/debug"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -23,9 +25,11 @@ func (a *app) newStorageCommand() *cobra.Command {
 
 The node catches up by itself when its data directory is empty or an older copy.`,
 		"snapws storage --config /etc/snapws/storage.toml\nsnapws storage --data-dir /srv/snapws --identity-dir ./storage-0 --retention 72h",
-		":"+defaultStoragePort, nodeSettings{&config.DataDirectory, &config.IdentityDirectory, &config.ListenAddress, &config.Metrics},
+		":"+defaultStoragePort, nodeSettings{
+			dataDirectory: &config.DataDirectory, identityDirectory: &config.IdentityDirectory, listenAddress: &config.ListenAddress, metrics: &config.Metrics,
+		},
 		func(ctx context.Context) error {
-			if os.Getenv("GOGC") == "" {
+			if os.Getenv("GOGC") == "" && !a.sharesProcess {
 				debug.SetGCPercent(storageGCPercent)
 			}
 			return storage.Run(ctx, config)
@@ -36,7 +40,16 @@ The node catches up by itself when its data directory is empty or an older copy.
 	flags.BoolVar(&config.Packs.KeepReplicas, "keep-replicas", false, "never erasure code packs: more disk, less cross-zone traffic; set it alike on all nodes")
 	flags.DurationVar(&config.Packs.SealAge, "seal-age", packstore.DefaultSealAge, "how long a new pack stays replicated before it is erasure coded")
 	flags.DurationVar(&config.Packs.DownTimeout, "down-timeout", packstore.DefaultDownTimeout,
-		"how long a node is unreachable before its shards are rebuilt on others")
+		"how long a node is unreachable before its shards are rebuilt on others; below 1m, also before it is demoted")
+	flags.Func("max-stale-disks", "`number` of nodes that may return with an older disk after a majority has stopped; each one below the default "+
+		"lets service resume with one more node down, and risks acknowledged commits (default (voters-1)/2)", func(value string) error {
+		count, err := strconv.ParseUint(value, 10, 16)
+		if err != nil {
+			return errors.New("expected a number of nodes, from 0")
+		}
+		config.MaxStaleDisks = new(uint32(count))
+		return nil
+	})
 	addSizeFlag(flags, &config.Packs.ReencodeRate, "reencode-rate",
 		"most `bytes` a second that background erasure coding transfers; it slows down on a congested link (default 96MiB)")
 	addSizeFlag(flags, &config.Packs.ScrubRate, "scrub-rate", "`bytes` a second that the scrubber rereads (default 16MiB)")

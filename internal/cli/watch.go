@@ -17,9 +17,12 @@ func (a *app) newWatchCommand() *cobra.Command {
 	command := a.newClientCommand("watch WS", `Print each new generation of a workspace as a line of JSON
 
 Generations come once and in order. It waits through failures of storage, and exits 75
-if the executor stops; continue with --after.`,
-		"snapws watch notes\nsnapws watch notes --after 7 --path memory --count 1",
+if the executor stops; continue with --after and --generation-id.`,
+		"snapws watch notes\nsnapws watch notes --after 7 --generation-id ID --path memory --count 1",
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
+			if options.After != nil && *options.After > 0 && options.GenerationID == "" {
+				return newUsageError("--after above 0 needs --generation-id; each event, and ls and log with --json, give both")
+			}
 			for event, err := range executor.Watch(ctx, arguments[0], options) {
 				if err != nil {
 					return err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -28,6 +29,8 @@ func (a *app) printGeneration(format string, generation uint64, err error) error
 	return a.printApplied(map[string]any{"generation": generation}, func(out *textWriter) { out.printLine(format, generation) })
 }
 
+const profileUsage = "add the rules of `PROFILE`; agent suits concurrent coding agents"
+
 func (a *app) newCreateCommand() *cobra.Command {
 	var options client.CreateOptions
 	var archivePath string
@@ -46,6 +49,7 @@ func (a *app) newCreateCommand() *cobra.Command {
 		})
 	addNameFlag(command.Flags(), &options.From, "from", "copy the content of `DIR`")
 	addNameFlag(command.Flags(), &archivePath, "from-tar", "read the tar archive `FILE`, plain, gzip or zstd; - is standard input")
+	addNameFlag(command.Flags(), &options.Profile, "profile", profileUsage)
 	command.MarkFlagsMutuallyExclusive("from", "from-tar")
 	addRequestIDFlag(command.Flags(), &options.RequestID)
 	return command
@@ -61,31 +65,6 @@ func (a *app) newForkCommand() *cobra.Command {
 	addGenerationFlag(command.Flags(), &options.Generation)
 	addTTLFlag(command.Flags(), &options.TTL, "delete the fork after this `duration`, or once its last mount has ended")
 	addRequestIDFlag(command.Flags(), &options.RequestID)
-	return command
-}
-
-func (a *app) newListCommand() *cobra.Command {
-	var listsDeleted bool
-	var prefix string
-	command := a.newClientCommand("list", "List the cluster's workspaces", "snapws list\nsnapws list --deleted",
-		func(ctx context.Context, executor *client.Client, _ []string) error {
-			if listsDeleted {
-				deleted, err := executor.ListDeletedWorkspaces(ctx)
-				return a.printDeletedWorkspaces(slices.DeleteFunc(deleted, func(w client.DeletedWorkspace) bool { return !strings.HasPrefix(w.Name, prefix) }), err)
-			}
-			workspaces, err := executor.ListWorkspacesWithPrefix(ctx, prefix)
-			if err != nil {
-				return err
-			}
-			return a.printResult(map[string]any{"workspaces": workspaces}, func(out *textWriter) {
-				out.printLine("WORKSPACE\tGENERATION")
-				for _, workspace := range workspaces {
-					out.printLine("%s\t%d", workspace.Name, workspace.Generation)
-				}
-			})
-		})
-	addNameFlag(command.Flags(), &prefix, "prefix", "list only the workspaces whose names start with `P`")
-	command.Flags().BoolVar(&listsDeleted, "deleted", false, "list the deleted workspaces that undelete can recover")
 	return command
 }
 
@@ -140,42 +119,40 @@ func (a *app) newUndeleteCommand() *cobra.Command {
 
 func (a *app) newConfigCommand() *cobra.Command {
 	var changes client.PathRules
+	var profile string
 	var mergeFlags []string
 	var maxBytes *int64
-	command := a.newClientCommand("config WS", `Show or set a workspace's path rules and size limit
+	var labels map[string]string
+	command := a.newClientCommand("config WS", `Show or set a workspace's path rules, size limit and labels
 
 A flag replaces the workspace's globs of its kind, and leaves the other kinds as they
-are. An empty glob clears the kind. These defaults always apply in addition:
+are. An empty glob clears the kind. All flags apply together or not at all. These defaults always apply in addition:
 Git repositories and known databases are atomic, and __pycache__/,
 .pytest_cache/, .ninja_log and .ninja_deps are regenerable.`,
 		`snapws config notes
 snapws config notes --atomic 'index/' --exclude node_modules/ --exclude '*.tmp'
 snapws config notes --merge '*.log=union' --merge 'state.json=json'
 snapws config notes --exclude ''
-snapws config notes --max-bytes 2GB`,
+snapws config project --profile agent
+snapws config notes --max-bytes 2GB
+snapws config notes --label owner=ana`,
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
 			mergeRules, err := parseMergeRules(mergeFlags)
 			if err != nil {
 				return err
 			}
-			var rules client.PathRules
-			changesRules := changes.Atomic != nil || changes.Regenerable != nil || changes.Exclude != nil || mergeFlags != nil
-			if changesRules {
-				rules, err = executor.UpdateRules(ctx, arguments[0], client.PathRules{
-					Atomic: removeEmptyGlobs(changes.Atomic), Regenerable: removeEmptyGlobs(changes.Regenerable),
-					Exclude: removeEmptyGlobs(changes.Exclude), Merge: mergeRules,
-				})
-			} else {
-				rules, err = executor.GetRules(ctx, arguments[0])
-			}
-			if err == nil && maxBytes != nil {
-				rules, err = executor.SetMaxBytes(ctx, arguments[0], *maxBytes)
-			}
+			update := client.ConfigurationUpdate{MaxBytes: maxBytes, Labels: labels, TrackReads: removeEmptyGlobs(changes.TrackReads), Rules: client.PathRules{
+				Atomic: removeEmptyGlobs(changes.Atomic), Regenerable: removeEmptyGlobs(changes.Regenerable),
+				Exclude: removeEmptyGlobs(changes.Exclude), Merge: mergeRules,
+			}}
+			update.Profile, update.GitCheckout = profile, changes.GitCheckout
+			update.GitShared, update.RegenerableIfIgnored = removeEmptyGlobs(changes.GitShared), removeEmptyGlobs(changes.RegenerableIfIgnored)
+			rules, hasChanges, err := applyConfiguration(ctx, executor, arguments[0], update)
 			if err != nil {
 				return err
 			}
 			printRules := a.printResult
-			if changesRules || maxBytes != nil {
+			if hasChanges {
 				printRules = a.printApplied
 			}
 			return printRules(rules, func(out *textWriter) {
@@ -184,21 +161,55 @@ snapws config notes --max-bytes 2GB`,
 					merge = append(merge, rule.Glob+"="+rule.Mode)
 				}
 				out.printLine("atomic:\t%q\nregenerable:\t%q\nexclude:\t%q\nmerge:\t%q", rules.Atomic, rules.Regenerable, rules.Exclude, merge)
-				out.printLine("max bytes:\t%d", rules.MaxBytes)
+				if len(rules.RegenerableIfIgnored) > 0 {
+					out.printLine("regenerable if ignored:\t%q", rules.RegenerableIfIgnored)
+				}
+				if rules.GitCheckout != "" || len(rules.GitShared) > 0 {
+					out.printLine("git checkout:\t%s\ngit shared:\t%q", cmp.Or(rules.GitCheckout, "shared"), rules.GitShared)
+				}
+				if len(rules.TrackReads) > 0 {
+					out.printLine("track reads:\t%q", rules.TrackReads)
+				}
+				out.printLine("max bytes:\t%d\nlabels:\t%s", rules.MaxBytes, formatLabels(rules.Labels))
 			})
 		})
 	flags := command.Flags()
-	flags.Func("max-bytes", "refuse a commit that grows the sum of the file sizes beyond `BYTES`; 0 removes the limit", func(text string) (err error) {
-		if maxBytes = new(int64); text != "0" {
-			*maxBytes, err = parseSize(text)
-		}
-		return err
-	})
+	addSizeLimitFlag(flags, &maxBytes, "max-bytes", "refuse a commit that grows the sum of the file sizes beyond `BYTES`; 0 removes the limit")
+	labels = addLabelFlag(flags, "set the label `KEY=VALUE` and keep the others; KEY= removes it (repeatable)")
 	flags.StringArrayVar(&changes.Atomic, "atomic", nil, "paths matching `GLOB` conflict as a group and are never merged (repeatable)")
 	flags.StringArrayVar(&changes.Regenerable, "regenerable", nil, "paths matching `GLOB` take upstream's version under --merge (repeatable)")
+	flags.StringArrayVar(&changes.RegenerableIfIgnored, "regenerable-if-ignored", nil,
+		"a match of `GLOB` is regenerable if .gitignore ignores it and Git tracks nothing there (repeatable)")
+	addNameFlag(flags, &changes.GitCheckout, "git-checkout", "`MODE` is shared, or private to save only the refs and objects of a run that ends on another branch")
+	flags.StringArrayVar(&changes.GitShared, "git-shared", nil, "a private checkout saves paths matching `GLOB` from its work tree (repeatable)")
+	addNameFlag(flags, &profile, "profile", profileUsage)
 	flags.StringArrayVar(&changes.Exclude, "exclude", nil, "new paths matching `GLOB` are never saved (repeatable)")
-	flags.StringArrayVar(&mergeFlags, "merge", nil, "`GLOB=MODE` merges matching paths as text, union, json or none; the last match applies (repeatable)")
+	flags.StringArrayVar(&changes.TrackReads, "track-reads", nil, "every new mount tracks its reads of paths matching `GLOB` (repeatable)")
+	flags.StringArrayVar(&mergeFlags, "merge", nil,
+		"`GLOB=MODE` merges matching paths as text, union, json, json-unordered or none; the last match applies (repeatable)")
 	return command
+}
+
+// applyConfiguration makes one call. It prefers those that work below format version 4.
+func applyConfiguration(
+	ctx context.Context, executor *client.Client, workspace string, update client.ConfigurationUpdate,
+) (rules client.PathRules, hasChanges bool, err error) {
+	hasRules := update.Rules.Atomic != nil || update.Rules.Regenerable != nil || update.Rules.Exclude != nil || update.Rules.Merge != nil
+	hasLimit, hasLabels := update.MaxBytes != nil, len(update.Labels) > 0
+	hasNewKinds := update.TrackReads != nil || update.GitShared != nil || update.RegenerableIfIgnored != nil || update.GitCheckout != "" || update.Profile != ""
+	switch {
+	case hasNewKinds, hasRules && hasLimit, hasLabels && (hasRules || hasLimit):
+		rules, err = executor.UpdateConfiguration(ctx, workspace, update)
+	case hasRules:
+		rules, err = executor.UpdateRules(ctx, workspace, update.Rules)
+	case hasLimit:
+		rules, err = executor.SetMaxBytes(ctx, workspace, *update.MaxBytes)
+	case hasLabels:
+		rules, err = executor.UpdateLabels(ctx, workspace, update.Labels)
+	default:
+		rules, err = executor.GetRules(ctx, workspace)
+	}
+	return rules, hasRules || hasLimit || hasLabels || hasNewKinds, err
 }
 
 // parseMergeRules splits each value at its last equals sign, since a glob may contain one. It skips empty values, and returns nil only for nil.

@@ -3,7 +3,6 @@ package executor
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 	"unicode/utf8"
 
@@ -11,13 +10,14 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/executor/calltable"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 const (
 	// maxCanceledCalls bounds the IDs that are remembered, each for as long as a call of Mount can be overtaken by its cancellation.
-	maxCanceledCalls = 4 * maxConcurrentCalls
+	maxCanceledCalls = 4 * calltable.MaxConcurrentCalls
 	maxCallIDBytes   = 128
 	// cancelTimeout bounds the removal of a mount, which goes on if the caller leaves.
 	cancelTimeout = time.Minute
@@ -45,11 +45,10 @@ func (s *service) CancelMount(ctx context.Context, request *pb.CancelMountReques
 		return nil, err
 	}
 	defer m.release()
-	if m.isRemoved {
+	if m.IsRemoved() {
 		return &pb.UnmountResponse{}, nil
 	}
-	m.isCanceling.Store(true)
-	defer m.isCanceling.Store(false)
+	defer m.BeginEnding()()
 	if isCancelable, err := s.isCancelable(ctx, m.record, callID); !isCancelable {
 		return &pb.UnmountResponse{}, err
 	}
@@ -115,7 +114,7 @@ func (s *service) detachFromCaller(ctx context.Context) (context.Context, contex
 // checkNotCanceled is called once the mount of record is in the table.
 func (s *service) checkNotCanceled(record *pb.LocalMount) error {
 	if s.mounts.canceledCalls.Contains(record.GetCallId()) {
-		return apierror.New(apierror.Unavailable, "nothing was mounted at %q: %w", record.GetDirectory(), errMountCanceled)
+		return apierror.New(apierror.Unavailable, "nothing was mounted at %q: %w", record.GetDirectory(), calltable.ErrCanceled)
 	}
 	return nil
 }
@@ -126,19 +125,4 @@ func getCallID(ctx context.Context) string {
 		return callID
 	}
 	return ""
-}
-
-// canceledCode is the code, in metrics and logs only, of a call that failed because its caller left. No alert includes it.
-const canceledCode = "canceled"
-
-var errMountCanceled = errors.New("its caller canceled it")
-
-// isCanceled reports whether a call's error only follows from the end of its connection, from CancelMount, or from the timeout of a watch.
-func isCanceled(ctx context.Context, err error) bool {
-	if err == nil || errors.Is(err, errMountCanceled) || errors.Is(err, errWatchEnded) {
-		return err != nil
-	}
-	code := apierror.From(err).Code
-	isInterrupted := code == apierror.Unavailable || code == apierror.OutcomeUnknown || code == apierror.Busy || code == apierror.Internal
-	return errors.Is(ctx.Err(), context.Canceled) && isInterrupted && !errors.Is(err, errHandlerPanicked)
 }

@@ -1,19 +1,21 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"log/slog"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/workspaceapi"
 	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/format"
-	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -26,17 +28,8 @@ const (
 	checkpointRetryInterval = 200 * time.Millisecond
 )
 
-// parseCheckpointID also requires the format version that has checkpoints. An ID is opaque to clients, so a malformed one is not found.
-func (s *service) parseCheckpointID(ctx context.Context, text string) (id.Workspace, error) {
-	data, err := hex.DecodeString(text)
-	if err != nil || len(data) != id.Size {
-		return id.Workspace{}, apierror.New(apierror.NotFound, "checkpoint %.80q does not exist: an ID has %d hexadecimal digits", text, 2*id.Size)
-	}
-	return id.Workspace(data), s.storage.RequireVersion(ctx, format.StateVersion2, "a checkpoint")
-}
-
 func (s *service) Checkpoint(ctx context.Context, request *pb.CheckpointRequest) (*pb.CheckpointResponse, error) {
-	if err := validateTTL(request.GetTtlNs()); err != nil {
+	if err := workspaceapi.ValidateTTL(request.GetTtlNs()); err != nil {
 		return nil, err
 	}
 	m, err := s.acquireResolved(ctx, request.GetDirectory())
@@ -44,18 +37,27 @@ func (s *service) Checkpoint(ctx context.Context, request *pb.CheckpointRequest)
 		return nil, err
 	}
 	defer m.release()
-	response, _, err := s.checkpointMount(ctx, m, time.Duration(request.GetTtlNs()), false)
+	options := writeback.CheckpointOptions{TTL: time.Duration(request.GetTtlNs()), IsLimitedByQuota: true, IsProposal: request.GetIsProposal()}
+	if options.IsProposal {
+		if err := m.cell.GetStorage().RequireVersion(ctx, format.StateVersion4, "a proposal"); err != nil {
+			return nil, err
+		}
+		options.TTL = cmp.Or(options.TTL, math.MaxInt64) // Storage reduces it to 73 years.
+	}
+	response, _, err := s.checkpointMount(ctx, m, options, false)
 	return response, err
 }
 
 // checkpointMount stores an acquired mount that has no pending commit, and returns the tree that it captured.
 // With skipsSaved, it returns no response for a mount without unsaved work.
-func (s *service) checkpointMount(ctx context.Context, m *mount, ttl time.Duration, skipsSaved bool) (_ *pb.CheckpointResponse, tree manifest.Tree, _ error) {
-	if err := s.recoverRequests(ctx, m); err != nil {
+func (s *service) checkpointMount(
+	ctx context.Context, m *mountEntry, options writeback.CheckpointOptions, skipsSaved bool,
+) (_ *pb.CheckpointResponse, tree manifest.Tree, _ error) {
+	if err := s.recoverMount(ctx, m); err != nil {
 		return nil, tree, err
 	}
 	capture, err := flushIfPossible(s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
-		options := m.commitState.AddCaptureOptions(snapshot.CaptureOptions{AllowOpenFiles: true, AllowTornFiles: true})
+		options := m.commitState.AddCaptureOptions(snapshot.CaptureOptions{AllowOpenFiles: true})
 		return s.selectCapturedMount(m, options).Capture(ctx, options)
 	}))(ctx)
 	if err != nil {
@@ -66,22 +68,25 @@ func (s *service) checkpointMount(ctx context.Context, m *mount, ttl time.Durati
 		if hasWork, err := m.commitState.HasUnsavedWork(ctx, capture); err != nil {
 			return nil, capture.Tree, err
 		} else if !hasWork {
-			return nil, capture.Tree, m.checkCommitHistory(ctx)
+			return nil, capture.Tree, cmp.Or(s.checkHistory(ctx, m.instance, m.commitState.MayHaveCommitted()), m.checkCommitHistory(ctx))
 		}
 	}
 	hasReadFailed, err := s.findReadFailure(ctx, m.record)
-	if err != nil {
+	if err := cmp.Or(err, s.checkHistory(ctx, m.instance, false)); err != nil {
 		return nil, tree, err
+	} else if m.getFence().Has(apierror.HistoryLost) { // Storage lacks the base or the commits that the checkpoint would pin.
+		return nil, tree, m.getFence().NewError(m.Directory)
 	}
-	response, err := m.commitState.Checkpoint(ctx, capture, writeback.CheckpointOptions{TTL: ttl, HasReadFailed: hasReadFailed})
+	options.HasReadFailed, options.Fence = hasReadFailed, m.getFence()
+	response, err := m.commitState.Checkpoint(ctx, capture, options)
 	return response, capture.Tree, err
 }
 
 func (s *service) CheckpointMounts(ctx context.Context, request *pb.CheckpointMountsRequest) (*pb.CheckpointMountsResponse, error) {
-	if err := errors.Join(checkMayDrain(ctx), validateTTL(request.GetTtlNs())); err != nil {
+	if err := errors.Join(checkMayDrain(ctx), workspaceapi.ValidateTTL(request.GetTtlNs())); err != nil {
 		return nil, err
 	}
-	mounts := s.mounts.list()
+	mounts := s.mounts.List()
 	results := make([]*pb.MountCheckpoint, len(mounts))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentCheckpoints)
@@ -101,20 +106,20 @@ func (s *service) CheckpointMounts(ctx context.Context, request *pb.CheckpointMo
 }
 
 // checkpointForDrain returns nil for a mount that has ended or has no unsaved work.
-func (s *service) checkpointForDrain(ctx context.Context, m *mount, ttl time.Duration) *pb.MountCheckpoint {
+func (s *service) checkpointForDrain(ctx context.Context, m *mountEntry, ttl time.Duration) *pb.MountCheckpoint {
 	attempt := func() (*pb.CheckpointResponse, error) {
 		if err := m.acquire(ctx); err != nil {
 			return nil, err
 		}
 		defer m.release()
-		if m.isRemoved {
+		if m.IsRemoved() {
 			return nil, nil
 		}
 		if err := m.commitState.WithdrawPending(ctx); err != nil {
 			return nil, err
 		}
-		response, _, err := s.checkpointMount(ctx, m, ttl, true)
-		if m.isRemoved {
+		response, _, err := s.checkpointMount(ctx, m, writeback.CheckpointOptions{TTL: ttl}, true)
+		if m.IsRemoved() {
 			return nil, nil
 		}
 		return response, err
@@ -127,7 +132,7 @@ func (s *service) checkpointForDrain(ctx context.Context, m *mount, ttl time.Dur
 	if response == nil && err == nil {
 		return nil
 	}
-	result := &pb.MountCheckpoint{Directory: []byte(m.directory), Checkpoint: response.GetCheckpoint()}
+	result := &pb.MountCheckpoint{Directory: []byte(m.Directory), Checkpoint: response.GetCheckpoint()}
 	if status := m.status.Load(); status != nil {
 		result.Labels = status.record.GetLabels()
 	}
@@ -135,32 +140,11 @@ func (s *service) checkpointForDrain(ctx context.Context, m *mount, ttl time.Dur
 		result.Error = apierror.ToProto(err)
 	} else {
 		// The reply can be lost, and the executor destroyed before the drain is repeated.
-		logCheckpoint("made a checkpoint for a drain", m.directory, response.GetCheckpoint())
+		logCheckpoint("made a checkpoint for a drain", m.Directory, response.GetCheckpoint())
 	}
 	return result
 }
 
 func logCheckpoint(message, directory string, info *pb.CheckpointInfo) {
 	slog.Info(message, "checkpoint", hex.EncodeToString(info.GetId()), "workspace", info.GetWorkspace(), "directory", directory, "labels", info.GetLabels())
-}
-
-func (s *service) ListCheckpoints(ctx context.Context, request *pb.ListCheckpointsRequest) (*pb.ListCheckpointsResponse, error) {
-	if err := s.storage.RequireVersion(ctx, format.StateVersion2, "a checkpoint"); err != nil {
-		return nil, err
-	}
-	return writeback.Read(ctx, s.writer, storageAPI.ListCheckpoints, request)
-}
-
-// DeleteCheckpoint deletes, through a mount socket, only the checkpoints of that mount.
-func (s *service) DeleteCheckpoint(ctx context.Context, request *pb.DeleteCheckpointRequest) (*pb.CheckpointInfo, error) {
-	checkpointID, err := s.parseCheckpointID(ctx, request.GetCheckpoint())
-	if err != nil {
-		return nil, err
-	}
-	deletion := &pb.DeleteCheckpoint{CheckpointId: checkpointID.Bytes()}
-	if socket, ok := ctx.Value(mountSocketKey{}).(*mountSocket); ok {
-		deletion.MountId = socket.record.GetPublicId()
-	}
-	result, err := s.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_DeleteCheckpoint{DeleteCheckpoint: deletion}})
-	return result.GetCheckpoint(), err
 }

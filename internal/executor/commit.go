@@ -1,12 +1,10 @@
 package executor
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"log/slog"
-	"path"
-	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,9 +12,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/commitfsm"
 	"github.com/quillfern/snapws/internal/executor/environment"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/workspaceapi"
 	"github.com/quillfern/snapws/internal/executor/writeback"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -37,78 +39,44 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	defer cancel()
 	if err := m.commitState.WithdrawPending(resolveContext); err != nil {
 		slog.Debug("the changes of a pending commit are listed as unsaved", "error", err)
-	} else if err := s.adoptRecords(ctx, m); err != nil {
-		slog.Debug("the next commit adopts the recorded requests", "error", err)
 	}
 	capture, err := s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: true})(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer capture.Close()
-	changes, skipped, err := m.commitState.ListChanges(ctx, capture)
-	changes, info := m.commitState.AddTouches(ctx, changes, capture), s.describeMount(m.getStatus())
+	changes, skipped, err := m.commitState.ListChanges(ctx, capture, true)
+	info := s.describeMount(m.getStatus())
 	return &pb.GetStatusResponse{Generation: info.GetGeneration(), Changes: changes, Skipped: skipped, Problem: info.GetProblem()}, err
 }
 
-func (s *service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
-	if err := validateCommit(request); err != nil {
-		return nil, err
-	}
-	found, err := s.mounts.find(request.GetDirectory(), getCaller(ctx))
-	if err != nil {
-		return nil, err
-	}
-	found.commitCallCount.Add(1)
-	defer found.commitCallCount.Add(-1)
-	m, err := s.acquireForCommit(ctx, found)
-	if err != nil {
-		return nil, err
-	}
-	isLockHandedOver := false
-	defer func() {
-		if !isLockHandedOver {
-			m.release()
-		}
-	}()
-	recoveryErr := s.recoverRequests(ctx, m)
-	if m.isRemoved {
-		return nil, recoveryErr
-	}
-	if err := m.commitState.ReopenLostOutcome(ctx); err != nil {
-		return nil, apierror.New(apierror.OutcomeUnknown, "storage may have lost the last commit of %q (%w); repeat the same commit", m.directory, err)
-	}
-	if recoveryErr == nil && m.checkReported() != nil {
-		recoveryErr = m.checkInPlace() // A repeat gets its result although nothing can be captured.
-	}
-	isUnchanged := func() bool {
-		options := snapshot.CaptureOptions{AllowOpenFiles: request.GetAllowOpenFiles()}
-		return recoveryErr == nil && m.isUnchanged(ctx, s.newCaptureFunc(m, options, request.GetPaths()...))
-	}
-	answer := m.commitState.AnswerCommit(ctx, request, recoveryErr, isUnchanged, func(request *pb.CommitRequest) (*pb.CommitResponse, error) {
-		if recoveryErr != nil {
-			return nil, recoveryErr
-		}
-		return s.executeCommit(ctx, m, request)
-	})
-	isLockHandedOver = m.settleAnswer(ctx, request.GetAcknowledgementId(), &answer)
-	return answer.Response, answer.Err
-}
-
 // executeCommit saves an acquired and recovered mount.
-func (s *service) executeCommit(ctx context.Context, m *mount, request *pb.CommitRequest) (*pb.CommitResponse, error) {
+func (s *service) executeCommit(ctx context.Context, m *mountEntry, request *pb.CommitRequest) (*pb.CommitResponse, error) {
 	if request.GetAuthor() == "" {
 		request.Author = s.getAuthor(ctx)
 	}
-	options := snapshot.CaptureOptions{AllowOpenFiles: request.GetAllowOpenFiles(), ConfirmTornFiles: request.GetAcceptTornFiles()}
+	options := snapshot.CaptureOptions{AllowOpenFiles: request.GetAllowOpenFiles()}
+	options.Included = changeset.NewOverrides(request)
 	capture := s.newCaptureFunc(m, options, request.GetPaths()...)
 	if request.GetToFork() != "" {
 		return m.commitState.CommitToFork(ctx, request, flushIfPossible(capture))
 	}
-	response, err := m.commitState.Commit(ctx, request, s.refuseAfterReadFailure(m, flushCapture(capture)))
+	if inherited := m.record.GetRunPreconditions(); inherited != nil && ctx.Value(mountSocketKey{}) == nil {
+		joined := commitfsm.JoinPreconditions(request, inherited)
+		request = proto.CloneOf(request)
+		request.RequireHead, request.RequireUnchanged = joined.GetRequireHead(), joined.GetRequireUnchanged()
+	}
+	response, err := m.commitState.Commit(ctx, request, startFlushOfCapture(s.refuseAfterReadFailure(m, capture)))
 	if err == nil && !response.GetChanged() {
 		err = m.confirmUnchanged(ctx)
 	}
-	if earlier := m.commitState.GetUnreportedResponse(); earlier != nil && request.GetRequestKey() == "" && apierror.HasCode(err, apierror.BaseReadFailed) {
+	if err == nil && request.GetAcceptStaleReads() {
+		if err := s.acceptStaleReads(m.instance); err != nil {
+			slog.Warn("the stale reads of a mount may refuse its next commit too", "directory", m.Directory, "error", err)
+		}
+	}
+	earlier := m.commitState.GetProtocolState().Outcome().GetResponse()
+	if earlier != nil && request.GetRequestKey() == "" && apierror.HasCode(err, apierror.BaseReadFailed) {
 		// Without a later change this repeats a commit that was captured before the failure, and applied.
 		if m.isUnchanged(ctx, capture) {
 			return earlier, nil
@@ -118,7 +86,7 @@ func (s *service) executeCommit(ctx context.Context, m *mount, request *pb.Commi
 }
 
 // isUnchanged reports whether an acquired mount is known to have no unsaved change.
-func (m *mount) isUnchanged(ctx context.Context, captureMount writeback.CaptureFunc) bool {
+func (m *mountEntry) isUnchanged(ctx context.Context, captureMount writeback.CaptureFunc) bool {
 	capture, err := captureMount(ctx)
 	if err != nil {
 		return false
@@ -134,72 +102,8 @@ func (s *service) CommitPaths(ctx context.Context, request *pb.CommitRequest) (*
 	return s.Commit(ctx, request)
 }
 
-func validateCommit(request *pb.CommitRequest) error {
-	if length := len(request.GetMessage()); length > manifest.MaxMessageBytes {
-		return apierror.New(apierror.LimitExceeded, "the message has %d bytes, and the limit is %d", length, manifest.MaxMessageBytes)
-	}
-	if slices.ContainsFunc(request.GetPaths(), func(path []byte) bool { return len(path) == 0 }) {
-		return apierror.New(apierror.InvalidArgument, "a path to commit is empty; \".\" names the whole mount")
-	}
-	if _, ok := pb.ReplayedChanges_name[int32(request.GetReplayedChanges())]; !ok {
-		return apierror.New(apierror.InvalidArgument, "replayed_changes is %d, which is unknown", request.GetReplayedChanges())
-	}
-	if request.GetToFork() == "" {
-		return cmp.Or(validateMergeMode(request.GetMerge()), normalizePreconditions(request.GetRequireUnchanged()), normalizeSelection(request.GetPaths()))
-	}
-	if len(request.GetPaths()) > 0 {
-		return apierror.New(apierror.InvalidArgument, "a commit to a fork saves the whole mount, so it takes no paths")
-	}
-	if request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE || request.GetRequireHead() || len(request.GetRequireUnchanged()) > 0 {
-		return apierror.New(apierror.InvalidArgument, "a commit to a fork cannot conflict, so it takes no merge mode and no preconditions")
-	}
-	return manifest.ValidateName("workspace", request.GetToFork())
-}
-
-func validateMergeMode(mode pb.MergeMode) error {
-	if _, ok := pb.MergeMode_name[int32(mode)]; !ok {
-		return apierror.New(apierror.InvalidArgument, "merge mode %d is unknown", mode)
-	}
-	return nil
-}
-
-// normalizePaths validates paths and cleans them in place. The root, "" or ".", becomes empty.
-func normalizePaths(paths [][]byte) error {
-	for index, original := range paths {
-		cleaned := path.Clean(string(original))
-		if cleaned == "." {
-			cleaned = ""
-		} else if err := manifest.ValidatePath(cleaned); err != nil {
-			return err
-		}
-		paths[index] = []byte(cleaned)
-	}
-	return nil
-}
-
-// normalizeSelection is normalizePaths, but refuses an empty path, which an unset variable gives.
-func normalizeSelection(paths [][]byte) error {
-	if slices.ContainsFunc(paths, func(path []byte) bool { return len(path) == 0 }) {
-		return apierror.New(apierror.InvalidArgument, `a path is empty; "." selects the whole mount`)
-	}
-	return normalizePaths(paths)
-}
-
-// normalizePreconditions is normalizePaths, but keeps a path with "..", whose meaning depends on the symbolic links before it.
-func normalizePreconditions(paths [][]byte) error {
-	for index, original := range paths {
-		if err := normalizePaths(paths[index : index+1]); err != nil {
-			return err
-		}
-		if slices.Contains(strings.Split(string(original), "/"), "..") {
-			paths[index] = original
-		}
-	}
-	return nil
-}
-
 // newCaptureFunc returns the function that captures an acquired mount, without its excluded paths. If paths are given, it selects only those.
-func (s *service) newCaptureFunc(m *mount, options snapshot.CaptureOptions, paths ...[]byte) writeback.CaptureFunc {
+func (s *service) newCaptureFunc(m *mountEntry, options snapshot.CaptureOptions, paths ...[]byte) writeback.CaptureFunc {
 	return s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
 		return m.commitState.CapturePaths(ctx, s.selectCapturedMount(m, options), options, paths)
 	})
@@ -221,7 +125,11 @@ func (s *service) Rebase(ctx context.Context, request *pb.RebaseRequest) (*pb.Re
 	if err := environment.CheckCaller(getCaller(ctx)); err != nil {
 		return nil, err
 	}
-	requestErr := cmp.Or(validateMergeMode(request.GetMerge()), normalizeSelection(request.GetOurs()), normalizeSelection(request.GetTheirs()))
+	requestErr := cmp.Or(workspaceapi.ValidateMergeMode(request.GetMerge()),
+		workspaceapi.NormalizeSelection(request.GetOurs()), workspaceapi.NormalizeSelection(request.GetTheirs()))
+	if _, ok := pb.Deletions_name[int32(request.GetDeletions())]; !ok {
+		requestErr = apierror.New(apierror.InvalidArgument, "deletions value %d is unknown", request.GetDeletions())
+	}
 	if err := cmp.Or(requestErr, s.store.CheckSpace(0)); err != nil {
 		return nil, err
 	}
@@ -230,15 +138,26 @@ func (s *service) Rebase(ctx context.Context, request *pb.RebaseRequest) (*pb.Re
 		return nil, err
 	}
 	defer m.release()
-	if err := s.recoverRequests(ctx, m); err != nil {
+	if err := s.recoverMount(ctx, m); err != nil {
 		return nil, err
 	}
+	if err := m.commitState.CheckRebase(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.passFence(m, commitfsm.FenceRequest{AcceptsTornFiles: request.GetAcceptTornFiles()}); err != nil {
+		return nil, err
+	}
+	return s.rebaseWithReads(m, func() (*pb.RebaseResponse, error) { return s.rebaseMount(ctx, request, m) })
+}
+
+func (s *service) rebaseMount(ctx context.Context, request *pb.RebaseRequest, m *mountEntry) (_ *pb.RebaseResponse, err error) {
 	if request.GetLive() {
-		return s.rebaseLive(ctx, request, m)
+		response, err := s.rebaseLive(ctx, request, m)
+		return response, s.recordFenceReason(m, err)
 	}
 	record := proto.CloneOf(m.record)
+	record.Attachment = ""      // The backend records that of the next instance.
 	record.InheritedDamage = "" // PlanRebase refuses the changes that it concerns.
-	record.CommittedPathHashes = m.commitState.ListCommittedPathHashes()
 	if record.HasReadFailed, err = s.findReadFailure(ctx, m.record); err != nil {
 		return nil, err
 	}
@@ -249,14 +168,20 @@ func (s *service) Rebase(ctx context.Context, request *pb.RebaseRequest) (*pb.Re
 	skipped, err := s.swapInstance(ctx, request, m, next)
 	if err != nil {
 		s.closeInstance(next)
-		return nil, err
+		return nil, s.recordFenceReason(m, err)
 	}
+	next.takeOverReads(m.instance)
 	s.closeInstance(m.instance)
 	m.instance = next
-	return &pb.RebaseResponse{Generation: record.GetGeneration(), Skipped: skipped}, nil
+	return &pb.RebaseResponse{Generation: record.GetGeneration(), GenerationId: record.GetGenerationId(), Skipped: skipped}, nil
 }
 
-func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m *mount, next *instance) ([]*pb.SkippedPath, error) {
+func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m *mountEntry, next *instance) ([]*pb.SkippedPath, error) {
+	// The new pin may be the first sign of a loss. A leader of the previous release reports no epoch with it.
+	mustQuery := !bytes.Equal(next.record.GetClusterEpoch(), m.record.GetClusterEpoch()) || !m.cell.GetStorage().IsActive(format.StateVersion4)
+	if err := cmp.Or(s.checkHistory(ctx, m.instance, mustQuery), s.passFence(m, commitfsm.FenceRequest{})); err != nil {
+		return nil, err
+	}
 	capture, err := flushCapture(s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
 		// Excluded paths are carried over too.
 		return m.snapshot.Capture(ctx, snapshot.CaptureOptions{Saved: m.commitState.AddCaptureOptions(snapshot.CaptureOptions{}).Saved})
@@ -275,19 +200,13 @@ func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m
 	if err := s.store.Add(next.id, next.record); err != nil {
 		return nil, err
 	}
-	if err := m.commitState.ReopenLostOutcome(ctx); err != nil {
-		return nil, err
-	}
-	if err := next.commitState.KeepLastCommit(ctx, m.commitState); err != nil {
-		return nil, err
-	}
 	if err := next.commitState.KeepRequests(m.commitState, plan); err != nil {
 		return nil, err
 	}
 	if err := next.commitState.KeepReplacements(plan); err != nil {
 		return nil, err
 	}
-	if err := next.commitState.KeepChangeSets(m.commitState, plan); err != nil {
+	if err := next.commitState.StoreCopyGroups(m.commitState.GetCopyGroups()); err != nil {
 		return nil, err
 	}
 	storeTimes, err := m.commitState.PlanRebaseTimes(ctx, plan, capture, next.commitState)
@@ -308,7 +227,7 @@ func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m
 			}
 		}
 		if hasFailed, err := s.findReadFailure(ctx, m.record); err != nil || hasFailed != next.record.GetHasReadFailed() {
-			return cmp.Or[error](err, apierror.New(apierror.Busy, "a read of %q failed during the rebase", m.directory))
+			return cmp.Or[error](err, apierror.New(apierror.Busy, "a read of %q failed during the rebase", m.Directory))
 		}
 		return cmp.Or(storing.Wait(), next.checkCopiedBytes())
 	}
@@ -316,22 +235,26 @@ func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m
 		return nil, err
 	}
 	// The rebase is complete, so a failure must not be reported as one that left the mount as it was.
-	if err := next.commitState.RecordFileIDs(context.WithoutCancel(ctx), plan.Changes, s.newSinglePassCapture(next)); err != nil {
-		slog.Warn("only their content identifies the changed files of a rebased mount after a move", "directory", m.directory, "error", err)
+	if err := propagateToCaller(ctx, m.Directory); err != nil {
+		slog.Warn("the caller of a rebase still sees the previous snapshot, read-only", "directory", m.Directory, "error", err)
 	}
 	return plan.Skipped, nil
 }
 
 func (s *service) HoldReservation(ctx context.Context, request *pb.HoldReservationRequest, stream *connect.ServerStream[pb.HoldReservationResponse]) error {
-	if err := normalizePaths(request.GetPaths()); err != nil {
+	if err := workspaceapi.NormalizePaths(request.GetPaths()); err != nil {
 		return err
 	}
-	workspace, err := s.getWorkspace(ctx, request.GetWorkspace())
+	workspace, err := s.GetWorkspace(ctx, request.GetWorkspace())
+	if err != nil {
+		return err
+	}
+	cell, err := s.FindByID(workspace.GetId())
 	if err != nil {
 		return err
 	}
 	paths := request.GetPaths()
-	reservation, _, err := s.writer.Reserve(ctx, &pb.ReserveRequest{
+	reservation, _, err := cell.GetWriter().Reserve(ctx, &pb.ReserveRequest{
 		Read: &pb.ReadEntriesRequest{WorkspaceId: workspace.GetId(), Paths: paths[:min(len(paths), writeback.MaxReservedPaths)]},
 		Kind: pb.ReservationKind_RESERVATION_KIND_RERUN,
 	})

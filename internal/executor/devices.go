@@ -14,9 +14,25 @@ const DeviceServerCommand = "device-server"
 
 func getDeviceDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "devices") }
 
-// ServeDevices runs the device server of an executor's data directory.
-func ServeDevices(ctx context.Context, dataDirectory string) error {
-	return device.Serve(ctx, getDeviceDirectory(dataDirectory))
+// StandbyFlag makes DeviceServerCommand call ServeDeviceStandby.
+const StandbyFlag = "standby"
+
+func newDeviceServerConfig(dataDirectory string) device.ServerConfig {
+	return device.ServerConfig{Directory: getDeviceDirectory(dataDirectory), StandbyArguments: []string{DeviceServerCommand, "--" + StandbyFlag, dataDirectory}}
+}
+
+// ServeDevices runs the device server of an executor's data directory. A supervised one has no standby, which would end with its container or unit.
+func ServeDevices(ctx context.Context, dataDirectory string, isSupervised bool) error {
+	config := newDeviceServerConfig(dataDirectory)
+	if isSupervised {
+		config.StandbyArguments = nil
+	}
+	return device.Serve(ctx, config)
+}
+
+// ServeDeviceStandby runs the standby of the device server that started this process.
+func ServeDeviceStandby(dataDirectory string) error {
+	return device.ServeStandby(newDeviceServerConfig(dataDirectory))
 }
 
 func (s *service) openDevices(config Config) (inherited []device.Inherited, err error) {
@@ -31,17 +47,15 @@ func (s *service) openDevices(config Config) (inherited []device.Inherited, err 
 	return inherited, err
 }
 
-// canMountOnDemand is false where every mount must be complete.
-func (s *service) canMountOnDemand() bool {
-	if s.backend.Name() == copyBackend {
-		return false
+// probeOnDemandSupport sets supportsOnDemand and supportsDetachable.
+func (s *service) probeOnDemandSupport(config Config) {
+	traits := s.backend.GetTraits()
+	if traits.CopiesFiles {
+		return
 	}
-	if backend, ok := s.backend.(interface{ UsesLoopDevices() bool }); ok && !backend.UsesLoopDevices() {
-		s.devices.DisableLoopSwitch()
-	}
-	err := device.CheckSupport()
+	supportsStandby, err := device.CheckSupport()
 	if err != nil {
 		slog.Warn("every mount waits for all of its content, because FUSE is not available", "error", err)
 	}
-	return err == nil
+	s.supportsOnDemand, s.supportsDetachable = err == nil, err == nil && supportsStandby && traits.SwitchesVirtualFiles && !config.PrefersComplete
 }

@@ -18,10 +18,10 @@ func withExpectedMountID(ctx context.Context, header http.Header) context.Contex
 
 // checkExpectedID returns NotFound if the call's mountIDHeader names another mount. m need not be acquired.
 // It returns nil for a mount that is still being created, so the caller repeats it once m is acquired.
-func (m *mount) checkExpectedID(ctx context.Context) error {
+func (m *mountEntry) checkExpectedID(ctx context.Context) error {
 	expectedID, _ := ctx.Value(expectedMountIDKey{}).(string)
 	if status := m.status.Load(); expectedID != "" && status != nil && expectedID != status.record.GetPublicId() {
-		return apierror.New(apierror.NotFound, "mount %.80q has ended, and %q now has another mount", expectedID, m.directory)
+		return apierror.New(apierror.NotFound, "mount %.80q has ended, and %q now has another mount", expectedID, m.Directory)
 	}
 	return nil
 }

@@ -12,8 +12,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/mount"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/workspaceapi"
+	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/internal/platform/holdlock"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -50,11 +54,10 @@ func (c *servingClock) read(isTick bool) time.Duration {
 
 // expiry is the state of a mount's TTL. It is not stored, so a restart renews every mount.
 //
-// A renewal takes no lock, so that a long commit cannot delay it. It stores renewedClock and then reads isUnmounting, and an
+// A renewal takes no lock, so that a long commit cannot delay it. It stores renewedClock and then reads the phase, and an
 // expiry does the reverse. So either the expiry sees the renewal, or the renewal waits for the unmount and reports its result.
 type expiry struct {
 	renewedClock atomic.Int64
-	isUnmounting atomic.Bool
 	// heldUntilClock is when every live holder has learned of the last change of the TTL.
 	heldUntilClock atomic.Int64
 	// blockReason says why the last attempt left the mount in place.
@@ -69,7 +72,7 @@ type expiry struct {
 	checkpointDeadline time.Time
 }
 
-func (s *service) renewMount(m *mount) {
+func (s *service) renewMount(m *mountEntry) {
 	m.expiry.renewedClock.Store(int64(s.mounts.clock.read(false)))
 }
 
@@ -95,18 +98,18 @@ func (s *service) describeExpiry(status *mountStatus) string {
 }
 
 // checkNotRenewed refuses the cleanup of an acquired mount whose TTL has not passed, or that a live run holds in place of a TTL.
-func (s *service) checkNotRenewed(m *mount) error {
-	if m.record.GetTtlNs() == 0 && holdlock.IsHeld(m.directory) {
-		return apierror.New(apierror.Busy, "%q belongs to a run that has not ended", m.directory)
+func (s *service) checkNotRenewed(m *mountEntry) error {
+	if m.record.GetTtlNs() == 0 && holdlock.IsHeld(m.Directory) {
+		return apierror.New(apierror.Busy, "%q belongs to a run that has not ended", m.Directory)
 	}
 	if m.record.GetTtlNs() > 0 && !s.isExpired(&m.expiry, m.record) {
-		return apierror.New(apierror.Busy, "%q was mounted or renewed within its TTL of %v", m.directory, time.Duration(m.record.GetTtlNs()))
+		return apierror.New(apierror.Busy, "%q was mounted or renewed within its TTL of %v", m.Directory, time.Duration(m.record.GetTtlNs()))
 	}
 	return nil
 }
 
 func (s *service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.MountInfo, error) {
-	if err := validateTTL(request.GetTtlNs()); err != nil {
+	if err := workspaceapi.ValidateTTL(request.GetTtlNs()); err != nil {
 		return nil, err
 	}
 	m, err := s.mounts.find(request.GetDirectory(), getCaller(ctx))
@@ -118,7 +121,7 @@ func (s *service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Moun
 	}
 	if status := m.status.Load(); status != nil && mayUse(ctx, status.record) {
 		s.renewMount(m)
-		if request.TtlNs == nil && !m.expiry.isUnmounting.Load() && s.mounts.get(m.directory) == m {
+		if phase := m.GetPhase(); request.TtlNs == nil && phase != mount.Ending && phase != mount.Removed {
 			return s.describeMount(status), nil
 		}
 	}
@@ -127,9 +130,6 @@ func (s *service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Moun
 	}
 	defer m.release()
 	if s.renewMount(m); request.TtlNs != nil {
-		if m.snapshot != nil && !m.commitState.HasPending() {
-			_ = s.adoptRecords(ctx, m) // A recorded removal of the TTL precedes this call. After a failure it only keeps the mount.
-		}
 		if err := s.replaceTTL(m, request.GetTtlNs()); err != nil {
 			return nil, err
 		}
@@ -138,7 +138,7 @@ func (s *service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Moun
 }
 
 // replaceTTL durably gives an acquired mount another TTL.
-func (s *service) replaceTTL(m *mount, ttlNanos int64) error {
+func (s *service) replaceTTL(m *mountEntry, ttlNanos int64) error {
 	if ttlNanos == m.record.GetTtlNs() {
 		return nil
 	}
@@ -159,7 +159,7 @@ func (s *service) expireMounts(ctx context.Context) {
 	defer workers.Wait()
 	ticker := time.NewTicker(expiryTick)
 	defer ticker.Stop()
-	due := make(chan *mount, maxMountCount) // A mount is in it at most once.
+	due := make(chan *mountEntry, mount.MaxCount) // A mount is in it at most once.
 	defer close(due)
 	for range maxConcurrentCheckpoints {
 		workers.Go(func() {
@@ -170,7 +170,7 @@ func (s *service) expireMounts(ctx context.Context) {
 	}
 	for {
 		clock := int64(s.mounts.clock.read(true))
-		for _, m := range s.mounts.list() {
+		for _, m := range s.mounts.List() {
 			status, e := m.status.Load(), &m.expiry
 			if status != nil && s.isExpired(e, status.record) && clock >= e.dueClock.Load() && len(due) < cap(due) && !e.isRunning.Swap(true) {
 				due <- m
@@ -185,7 +185,7 @@ func (s *service) expireMounts(ctx context.Context) {
 }
 
 // attemptExpiry leaves a mount that a call is using to a later tick.
-func (s *service) attemptExpiry(ctx context.Context, m *mount) {
+func (s *service) attemptExpiry(ctx context.Context, m *mountEntry) {
 	e := &m.expiry
 	defer e.isRunning.Store(false)
 	acquireContext, cancel := context.WithTimeout(ctx, expiryTick)
@@ -194,30 +194,30 @@ func (s *service) attemptExpiry(ctx context.Context, m *mount) {
 		return
 	}
 	defer m.release()
-	if m.isRemoved || !s.isExpired(e, m.record) {
+	if m.IsRemoved() || !s.isExpired(e, m.record) {
 		return
 	}
 	err := s.expireMount(ctx, m)
 	switch e.dueClock.Store(int64(s.mounts.clock.read(false) + expiryRetryInterval)); {
-	case m.isRemoved:
-		slog.Info("unmounted a mount whose TTL had passed", "workspace", m.record.GetWorkspace().GetName(), "directory", m.directory, "labels", m.record.GetLabels())
+	case m.IsRemoved():
+		slog.Info("unmounted a mount whose TTL had passed", "workspace", m.record.GetWorkspace().GetName(), "directory", m.Directory, "labels", m.record.GetLabels())
 	case err == nil || ctx.Err() != nil:
 		e.blockReason.Store(nil)
 	case e.blockReason.Swap(new(err.Error())) == nil:
-		slog.Warn("cannot unmount a mount whose TTL has passed", "directory", m.directory, "labels", m.record.GetLabels(), "error", err)
+		slog.Warn("cannot unmount a mount whose TTL has passed", "directory", m.Directory, "labels", m.record.GetLabels(), "error", err)
 	}
 }
 
 // expireMount unmounts an acquired mount, unless it is renewed meanwhile. It makes a checkpoint only once no process uses the mount.
-func (s *service) expireMount(ctx context.Context, m *mount) error {
+func (s *service) expireMount(ctx context.Context, m *mountEntry) error {
 	e := &m.expiry
 	resolveContext, cancel := context.WithTimeout(ctx, expiryResolveTimeout)
 	defer cancel()
 	if err := m.commitState.WithdrawPending(resolveContext); err != nil {
 		return err
 	}
-	// The owner may have recorded that it keeps the mount. endMount handles a mount that cannot be recovered.
-	if _ = s.recoverRequests(ctx, m); m.isRemoved || !s.isExpired(e, m.record) {
+	// endMount handles a mount that cannot be recovered.
+	if _ = s.recoverMount(ctx, m); m.IsRemoved() || !s.isExpired(e, m.record) {
 		return nil
 	}
 	if time.Now().After(e.checkpointDeadline) {
@@ -232,7 +232,7 @@ func (s *service) expireMount(ctx context.Context, m *mount) error {
 			return nil
 		}
 		if m.checkReported() != nil {
-			return apierror.New(apierror.UncommittedChanges, "the result of the last commit of %q needs a checkpoint", m.directory)
+			return apierror.New(apierror.UncommittedChanges, "the result of the last commit of %q needs a checkpoint", m.Directory)
 		}
 		return m.checkSaved(ctx, capture)
 	}
@@ -240,24 +240,29 @@ func (s *service) expireMount(ctx context.Context, m *mount) error {
 		check = nil
 	}
 	unmount := func() error {
-		e.isUnmounting.Store(true)
-		defer e.isUnmounting.Store(false)
+		defer m.BeginEnding()()
 		if !s.isExpired(e, m.record) {
 			return nil
+		}
+		if e.checkpointedTree != nil {
+			return s.endFilteredMount(ctx, m, func() snapshot.CaptureFilter { return nil }, check) // The checkpoint has the excluded paths.
 		}
 		return s.endMount(ctx, m, check)
 	}
 	if err := unmount(); !apierror.HasCode(err, apierror.UncommittedChanges) {
 		return err
 	}
-	response, tree, err := s.checkpointMount(ctx, m, 0, false)
+	if err := failpoint.Inject(ctx, "expiry.before-checkpoint"); err != nil {
+		return err
+	}
+	response, tree, err := s.checkpointMount(ctx, m, writeback.CheckpointOptions{}, false)
 	if err != nil {
 		return fmt.Errorf("its changes need a checkpoint: %w", err)
 	}
 	info := response.GetCheckpoint()
 	e.checkpointedTree, e.checkpointDeadline = &tree, time.Now().Add(time.Duration(info.GetExpiresNs()-info.GetCreatedNs())/2)
 	e.checkpointID = info.GetId()
-	logCheckpoint("made a checkpoint of a mount whose TTL had passed", m.directory, info)
+	logCheckpoint("made a checkpoint of a mount whose TTL had passed", m.Directory, info)
 	return unmount()
 }
 
@@ -282,12 +287,4 @@ func hasSameContent(a, b manifest.Tree) bool {
 		}
 	}
 	return true
-}
-
-// selectUnmountFilter leaves out the excluded paths, unless an expiry compares the mount with its checkpoint, which has them.
-func (m *mount) selectUnmountFilter() snapshot.CaptureFilter {
-	if m.expiry.isUnmounting.Load() && m.expiry.checkpointedTree != nil {
-		return nil
-	}
-	return m.commitState.Capture
 }

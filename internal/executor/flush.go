@@ -13,6 +13,17 @@ func flushCapture(captureMount writeback.CaptureFunc) writeback.CaptureFunc {
 	return addFlush(captureMount, false)
 }
 
+// startFlushOfCapture is flushCapture for a caller that calls WaitForFlush itself.
+func startFlushOfCapture(captureMount writeback.CaptureFunc) writeback.CaptureFunc {
+	return func(ctx context.Context) (*snapshot.Capture, error) {
+		capture, err := captureMount(ctx)
+		if err == nil {
+			capture.StartFlush()
+		}
+		return capture, err
+	}
+}
+
 // flushIfPossible is flushCapture for a call that changes no saved content, and must work on a full disk. Its flush only looks for lost writes.
 func flushIfPossible(captureMount writeback.CaptureFunc) writeback.CaptureFunc {
 	return addFlush(captureMount, true)
@@ -43,10 +54,10 @@ func (i *instance) confirmUnchanged(ctx context.Context) error {
 // checkCommitHistory fails if storage has lost a commit of the instance, or the executor has forgotten one.
 // A copy is outside the data directory, so its commit state can be older than it.
 func (i *instance) checkCommitHistory(ctx context.Context) error {
-	if err := i.commitState.CheckNoLostCommit(ctx); err != nil {
-		return err
+	if i.getFence().Has(apierror.HistoryLost) && i.commitState.MayHaveCommitted() {
+		return i.getFence().NewError(string(i.record.GetDirectory()))
 	}
-	if i.record.GetBackend() != copyBackend || i.record.GetReadOnly() {
+	if !i.isCopy || i.record.GetReadOnly() {
 		return nil
 	}
 	return i.commitState.CheckNoForgottenCommit(ctx)

@@ -16,9 +16,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/cgroup"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/internal/platform/metrics"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -41,13 +44,16 @@ var frozenSeconds = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
 var errFreezeTimeout = errors.New("a process may be waiting for missing content or a device")
 
 // resolveCgroup validates the cgroup of a request, and returns its path without symbolic links, or nil.
-func (s *service) resolveCgroup(request *pb.MountRequest, caller snapshot.Credentials) ([]byte, error) {
+func (s *service) resolveCgroup(ctx context.Context, request *pb.MountRequest, caller snapshot.Credentials) ([]byte, error) {
 	if len(request.GetCgroup()) == 0 {
 		return nil, nil
 	}
 	path, err := cleanDirectory(request.GetCgroup())
 	if err == nil {
 		path, err = snapshot.ResolvePath(path, caller, s.mounts.findOwningMount)
+	}
+	if err == nil {
+		err = s.checkCgroupIsWithinToken(ctx, path)
 	}
 	var group *cgroup.Cgroup
 	if err == nil {
@@ -65,6 +71,20 @@ func (s *service) resolveCgroup(request *pb.MountRequest, caller snapshot.Creden
 		code = apierror.PermissionDenied
 	}
 	return nil, apierror.New(code, "cannot use cgroup %q: %s", request.GetCgroup(), err.Error())
+}
+
+// checkCgroupIsWithinToken fails if a freeze of the cgroup at path would stop processes of a mount that the call's token does not reach.
+func (s *service) checkCgroupIsWithinToken(ctx context.Context, path string) error {
+	if access.GetGrant(ctx) == nil {
+		return nil
+	}
+	for _, status := range s.mounts.listStatuses() {
+		other := string(status.record.GetCgroup())
+		if other != "" && !isWithinToken(ctx, status.record) && (manifest.IsWithin(other, path) || manifest.IsWithin(path, other)) {
+			return apierror.New(apierror.PermissionDenied, "it overlaps the cgroup of a mount that the token does not reach: give each run its own cgroup")
+		}
+	}
+	return nil
 }
 
 // openCgroup fails unless user may freeze the cgroup, and the executor is outside it.
@@ -142,6 +162,7 @@ func (s *service) freezeCgroup(ctx context.Context, group *cgroup.Cgroup, record
 }
 
 func thawCgroup(group *cgroup.Cgroup, marker string) {
+	failpoint.Reach("liverebase.step")
 	err := group.Thaw()
 	if err == nil || cgroup.IsRemoved(err) {
 		err = os.Remove(marker)
@@ -185,15 +206,15 @@ func (s *service) thawUnowned() error {
 	if err := os.MkdirAll(s.getMarkerDirectory(), 0o700); err != nil {
 		return err
 	}
-	mounts := s.mounts.list()
+	mounts := s.mounts.List()
 	s.thawInherited(func(publicID string) bool {
-		return !slices.ContainsFunc(mounts, func(m *mount) bool { return m.record.GetPublicId() == publicID })
+		return !slices.ContainsFunc(mounts, func(m *mountEntry) bool { return m.record.GetPublicId() == publicID })
 	})
 	return nil
 }
 
 // thawAfterRecovery thaws an acquired mount's run, unless recoveryErr leaves hope that its live rebase can still be finished.
-func (s *service) thawAfterRecovery(m *mount, recoveryErr error) {
+func (s *service) thawAfterRecovery(m *mountEntry, recoveryErr error) {
 	mayFinish := recoveryErr != nil && (errors.Is(recoveryErr, context.Canceled) || apierror.From(recoveryErr).Code.IsRetryable())
 	if len(m.record.GetCgroup()) > 0 && !mayFinish {
 		s.thawInherited(func(publicID string) bool { return publicID == m.record.GetPublicId() })
@@ -201,9 +222,9 @@ func (s *service) thawAfterRecovery(m *mount, recoveryErr error) {
 }
 
 // selectCapturedMount returns the acquired mount, as one that is frozen for each capture if options and its cgroup allow that.
-func (s *service) selectCapturedMount(m *mount, options snapshot.CaptureOptions) snapshot.Mount {
+func (s *service) selectCapturedMount(m *mountEntry, options snapshot.CaptureOptions) snapshot.Mount {
 	if !options.AllowOpenFiles || options.SinglePass || len(m.record.GetCgroup()) == 0 {
 		return m.snapshot
 	}
-	return m.commitState.NewInstantMount(m.snapshot, s.newFreezeFunc(m.record), snapshot.SpoolConfig{Directory: s.dataDirectory, Guard: s.backend.GuardAllocation})
+	return m.commitState.NewInstantMount(m.snapshot, s.newFreezeFunc(m.record), snapshot.SpoolConfig{Directory: s.dataDirectory})
 }

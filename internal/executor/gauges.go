@@ -23,7 +23,6 @@ var (
 	diskFreeInodes = newGauge("snapws_executor_disk_free_inodes", "Free inodes of the data directory's file system.")
 	diskInodes     = newGauge("snapws_executor_disk_inodes", "Inodes of the data directory's file system, or 0 if it has no limit.")
 	oldestMountAge = newGauge("snapws_oldest_mount_age_seconds", "Age of this executor's oldest mount, or 0 without mounts.")
-	isDuplicated   = newGauge("snapws_identity_is_duplicated", "1 while another executor uses this one's identity.")
 )
 
 // updateGauges runs until ctx ends.
@@ -38,7 +37,7 @@ func (s *service) updateGauges(ctx context.Context) {
 		diskFreeInodes.Set(float64(disk.Ffree))
 		diskInodes.Set(float64(disk.Files))
 		var maxAge time.Duration
-		for _, m := range s.mounts.list() {
+		for _, m := range s.mounts.List() {
 			if status := m.status.Load(); status != nil {
 				maxAge = max(maxAge, time.Since(time.Unix(0, status.record.GetMountedNs())))
 			}

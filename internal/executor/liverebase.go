@@ -12,8 +12,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/executor/fetch"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/workspaceapi"
 	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
@@ -30,20 +32,22 @@ const rebasedViewTimeout = 2 * time.Second
 // result is staged. While the run is frozen, the paths that the plan depends on are examined again, and the files are renamed.
 type liveRebase struct {
 	*service
-	mount   *mount
+	mount   *mountEntry
 	request *pb.RebaseRequest
 	freeze  snapshot.FreezeFunc
+	// currentGeneration is the one that the mount shows before the call.
+	currentGeneration uint64
 	// head and view are set once waitForHead has succeeded.
 	waitForHead func() error
 	head        *pb.Result
 	view        *fetch.View
 }
 
-func (s *service) rebaseLive(ctx context.Context, request *pb.RebaseRequest, m *mount) (*pb.RebaseResponse, error) {
+func (s *service) rebaseLive(ctx context.Context, request *pb.RebaseRequest, m *mountEntry) (*pb.RebaseResponse, error) {
 	if len(m.record.GetCgroup()) == 0 {
-		return nil, apierror.New(apierror.InvalidArgument, "a live rebase freezes the run's cgroup, and %q was mounted without --cgroup", m.directory)
+		return nil, apierror.New(apierror.InvalidArgument, "a live rebase freezes the run's cgroup, and %q was mounted without --cgroup", m.Directory)
 	}
-	r := &liveRebase{service: s, mount: m, request: request, freeze: s.newFreezeFunc(m.record)}
+	r := &liveRebase{service: s, mount: m, request: request, freeze: s.newFreezeFunc(m.record), currentGeneration: uint64(m.commitState.GetShownGeneration())}
 	var reading errgroup.Group
 	reading.Go(func() error { return r.openHead(ctx) })
 	defer func() {
@@ -72,20 +76,18 @@ func (s *service) rebaseLive(ctx context.Context, request *pb.RebaseRequest, m *
 	if m.rebasedView != r.view {
 		m.setRebasedView(r.view)
 	}
-	return &pb.RebaseResponse{Generation: r.head.GetGeneration().GetGeneration(), Skipped: skipped}, r.adoptRules()
+	head := r.head.GetGeneration()
+	return &pb.RebaseResponse{Generation: head.GetGeneration(), GenerationId: writeback.ComputeGenerationID(head), Skipped: skipped}, r.adoptRules()
 }
 
-// openHead brings the newest generation into the cache, with neither a log entry nor a pin.
+// openHead pins the newest generation, and brings it into the cache.
 func (r *liveRebase) openHead(ctx context.Context) error {
-	if err := r.storage.RequireVersion(ctx, format.StateVersion2, "a live rebase"); err != nil {
-		return err
-	}
 	m := r.mount
 	cached := r.fetcher.GetCachedGeneration(id.Workspace(m.record.GetWorkspace().GetId()))
-	response, err := writeback.Read(ctx, r.writer, storageAPI.ReadHead, &pb.ReadHeadRequest{MountId: m.id.Bytes(), CachedGeneration: uint64(cached)})
+	response, err := writeback.Read(ctx, m.cell.GetWriter(), storageAPI.ReadHead, &pb.ReadHeadRequest{MountId: m.id.Bytes(), CachedGeneration: uint64(cached)})
 	if apierror.HasCode(err, apierror.BaseExpired) {
 		return apierror.New(apierror.BaseExpired, "a live rebase keeps the mount's pin, and %s. The changes are still in %q: "+
-			"rebase it without --live, or save them with `snapws commit --to-fork NAME`", apierror.From(err).Message, m.directory)
+			"rebase it without --live, or save them with `snapws commit --to-fork NAME`", apierror.From(err).Message, m.Directory)
 	} else if err != nil {
 		return err
 	}
@@ -99,10 +101,26 @@ func (r *liveRebase) openHead(ctx context.Context) error {
 	}
 	request.CatchUp, request.CatchUpFrom = response.GetCatchUp(), cached
 	request.TotalBytes, request.EntryCount = r.head.GetGeneration().GetTotalBytes(), r.head.GetGeneration().GetEntryCount()
-	if r.view, err = r.fetcher.OpenView(ctx, request); apierror.HasCode(err, apierror.NotFound) {
+	if err = r.pinHead(ctx); err == nil {
+		r.view, err = r.fetcher.OpenView(ctx, request)
+	}
+	if apierror.HasCode(err, apierror.NotFound) {
 		return apierror.New(apierror.Unavailable, "the generation to rebase onto was collected while it was read: %w", err)
 	}
 	return err
+}
+
+// pinHead keeps the common ancestors of the mount's later merges in storage, where a mount that resumes its checkpoint reads them.
+func (r *liveRebase) pinHead(ctx context.Context) error {
+	pin := &pb.PinRebasedGenerations{
+		MountId: r.mount.id.Bytes(), WorkspaceId: r.mount.record.GetWorkspace().GetId(),
+		CurrentGeneration: r.currentGeneration, NextGeneration: r.head.GetGeneration().GetGeneration(),
+	}
+	if isActive, err := r.mount.cell.GetStorage().QueryActive(ctx, format.StateVersion4); !isActive || pin.GetNextGeneration() == r.currentGeneration {
+		return err
+	}
+	_, err := r.mount.cell.GetStorage().Submit(ctx, &pb.Command{Operation: &pb.Command_PinRebasedGenerations{PinRebasedGenerations: pin}})
+	return storageclient.MarkUnapplied(err)
 }
 
 // newRebasedBase describes the head, after an update that changes no file.
@@ -110,7 +128,7 @@ func (r *liveRebase) newRebasedBase() *pb.RebasedBase {
 	generation, previous := r.head.GetGeneration(), r.mount.commitState.GetRebased()
 	return &pb.RebasedBase{
 		Generation: generation.GetGeneration(), Index: r.head.GetIndex(), Digest: generation.GetDigest(), KeyedDigest: generation.GetKeyedDigest(),
-		Sequence: previous.GetSequence(), ExemptBytes: previous.GetExemptBytes(),
+		Sequence: previous.GetSequence(), ExemptBytes: previous.GetExemptBytes(), GenerationId: writeback.ComputeGenerationID(generation),
 	}
 }
 
@@ -121,7 +139,7 @@ func getRebasedHolder(mountID id.Mount, generation uint64) id.Mount {
 }
 
 func (s *service) newRebasedRequest(i *instance, base *pb.RebasedBase, digestKey []byte) (fetch.Request, error) {
-	request, err := newFetchRequest(i.record.GetWorkspace(), base.GetGeneration(), base.GetDigest(), base.GetIndex())
+	request, err := workspaceapi.NewFetchRequest(i.record.GetWorkspace(), base.GetGeneration(), base.GetDigest(), base.GetIndex())
 	request.DigestKey, request.KeyedDigest = manifest.ParseDigestKey(digestKey), base.GetKeyedDigest()
 	// The kernel never reads this view, so it need not wait for more than the files that change.
 	request.Holder, request.OnDemand = getRebasedHolder(i.id, base.GetGeneration()), s.supportsOnDemand && i.record.GetOnDemand()
@@ -173,7 +191,7 @@ func (r *liveRebase) attempt(ctx context.Context, capturesFrozen bool) ([]*pb.Sk
 	}
 	// The rebase is complete, so a failure must not be reported as one that left the mount as it was.
 	if err := m.commitState.NarrowSuperseding(plan); err != nil {
-		slog.Warn("a replayed commit still covers the changes that a live rebase dropped", "directory", m.directory, "error", err)
+		slog.Warn("a replayed commit still covers the changes that a live rebase dropped", "directory", m.Directory, "error", err)
 	}
 	return plan.Skipped, nil
 }
@@ -196,7 +214,7 @@ func (r *liveRebase) applyPlan(ctx context.Context, plan *writeback.LivePlan, ca
 
 // capture includes the excluded paths, which a rebase carries over too.
 func (r *liveRebase) capture(ctx context.Context, isSinglePass bool) (*snapshot.Capture, error) {
-	options := snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: isSinglePass, RefuseTornFiles: true}
+	options := snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: isSinglePass}
 	return r.mount.snapshot.Capture(ctx, r.mount.commitState.AddCaptureOptions(options))
 }
 
@@ -223,6 +241,8 @@ func (r *liveRebase) update(ctx context.Context, plan *writeback.LivePlan, updat
 			isStarted, err := updater.Apply()
 			if isStarted && err != nil {
 				return r.abandonUpdate(m.instance, err)
+			} else if err == nil {
+				m.placeUpdatedPaths(plan.From, plan.To)
 			}
 			return err
 		})
@@ -256,6 +276,7 @@ func (s *service) abandonUpdate(i *instance, cause error) error {
 // adoptRules gives the mount its workspace's current path rules, as every rebase does.
 func (r *liveRebase) adoptRules() error {
 	m, rules := r.mount, r.head.GetWorkspace().GetRules()
+	defer m.recordRenames(true)
 	if proto.Equal(m.record.GetWorkspace().GetRules(), rules) {
 		return nil
 	}

@@ -8,25 +8,30 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/commitfsm"
 	"github.com/quillfern/snapws/internal/executor/environment"
 	"github.com/quillfern/snapws/internal/executor/fetch"
+	"github.com/quillfern/snapws/internal/executor/mount"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
+	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/workspaceapi"
 	"github.com/quillfern/snapws/internal/executor/writeback"
-	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
-	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-func (s *service) Mount(ctx context.Context, request *pb.MountRequest) (*pb.MountInfo, error) {
+func (s *service) Mount(ctx context.Context, request *pb.MountRequest) (_ *pb.MountInfo, err error) {
+	defer func() { err = classifyDescriptorError(err) }()
 	record, err := s.newMountRecord(ctx, request)
 	if err != nil {
 		return nil, err
@@ -47,8 +52,8 @@ func (s *service) Mount(ctx context.Context, request *pb.MountRequest) (*pb.Moun
 		return nil, err
 	}
 	defer m.release()
-	if m.instance != nil {
-		return nil, apierror.New(apierror.InvalidArgument, "%q is already a mount of workspace %q; unmount it first", m.directory, m.record.GetWorkspace().GetName())
+	if m.GetPhase() != mount.Creating {
+		return nil, apierror.New(apierror.InvalidArgument, "%q is already a mount of workspace %q; unmount it first", m.Directory, m.record.GetWorkspace().GetName())
 	}
 	if err := cmp.Or(s.checkNotCanceled(record), s.openMountSocket(m, record)); err != nil {
 		s.mounts.remove(m)
@@ -60,8 +65,11 @@ func (s *service) Mount(ctx context.Context, request *pb.MountRequest) (*pb.Moun
 		return nil, err
 	}
 	m.instance = next
+	m.MarkMounted()
 	s.renewMount(m)
-	info := s.describeMount(&mountStatus{id: next.id, record: next.record, view: next.view, rebasedGeneration: next.commitState.GetRebased().GetGeneration()})
+	info := s.describeMount(&mountStatus{
+		id: next.id, record: next.record, cell: next.cell, view: next.view, reads: next.reads, rebased: next.commitState.GetRebased(),
+	})
 	info.MissingBytes = next.view.AwaitedBytes()
 	// A download that has just ended leaves the mount dependent on the device server all the same.
 	info.Incomplete = info.Incomplete || len(next.record.GetReadDependencies()) > 0
@@ -71,7 +79,13 @@ func (s *service) Mount(ctx context.Context, request *pb.MountRequest) (*pb.Moun
 // newMountRecord validates a request and returns the part of its record that does not depend on storage.
 func (s *service) newMountRecord(ctx context.Context, request *pb.MountRequest) (*pb.LocalMount, error) {
 	directory, err := cleanDirectory(request.GetDirectory())
-	if err = cmp.Or(err, manifest.ValidateName("workspace", request.GetWorkspace()), validateTTL(request.GetTtlNs())); err != nil {
+	if err = cmp.Or(err, manifest.ValidateName("workspace", request.GetWorkspace()), workspaceapi.ValidateTTL(request.GetTtlNs())); err != nil {
+		return nil, err
+	}
+	if err := workspaceapi.NormalizePreconditions(request.GetRunPreconditions().GetRequireUnchanged()); err != nil {
+		return nil, err
+	}
+	if err := pathrules.ValidateTrackedGlobs(request.GetTrackReads()); err != nil {
 		return nil, err
 	}
 	caller := getCaller(ctx)
@@ -98,113 +112,50 @@ func (s *service) newMountRecord(ctx context.Context, request *pb.MountRequest) 
 	if err != nil {
 		return nil, err
 	}
-	cgroupPath, err := s.resolveCgroup(request, caller)
+	cgroupPath, err := s.resolveCgroup(ctx, request, caller)
 	if err != nil {
 		return nil, err
 	}
+	isDetachable := request.GetPrefersOnDemand() && !request.GetLazy() && s.supportsDetachable && s.devices.ExpectsStandby()
 	return &pb.LocalMount{
-		Directory: []byte(directory), ReadOnly: request.GetReadOnly(), OnDemand: request.GetLazy(),
+		Directory: []byte(directory), ReadOnly: request.GetReadOnly(), OnDemand: request.GetLazy() || isDetachable, IsDetachable: isDetachable,
 		Owner: owner, Creator: creator, CreatorGroups: caller.Groups,
 		TtlNs: request.GetTtlNs(), DiscardsOnExpiry: request.GetDiscardsOnExpiry(), CallId: getCallID(ctx),
 		Labels: request.GetLabels(), RequestKey: request.GetRequestKey(), Backend: s.backend.Name(), MountedNs: time.Now().UnixNano(),
 		MountSocket: socketPath, Cgroup: cgroupPath, SizeLimit: sizeLimit, ReservationId: request.GetReservationId(),
+		RunPreconditions: request.GetRunPreconditions(), RequiresReview: request.GetRequiresReview(),
 	}, s.store.CheckSpace(0)
-}
-
-// A pin is a generation that storage keeps until the session closes mountID.
-type pin struct {
-	mountID id.Mount
-	result  *pb.Result
-	request fetch.Request
-}
-
-// openPin reads a generation and pins it in one round trip, which also brings a small difference from the cached generation.
-func (s *service) openPin(ctx context.Context, open *pb.OpenMount) (*pin, error) {
-	if err := manifest.ValidateName("workspace", open.GetWorkspace()); err != nil {
-		return nil, err
-	}
-	progress.From(ctx).Enter(progress.PhasePin)
-	proposal := &pb.ProposeRequest{}
-	if workspaceID, ok := s.workspaceIDs.Get(open.GetWorkspace()); ok {
-		proposal.CachedWorkspaceId, proposal.CachedGeneration = workspaceID.Bytes(), uint64(s.fetcher.GetCachedGeneration(workspaceID))
-	}
-	for {
-		mountID := id.New[id.Mount]()
-		open.MountId = mountID.Bytes()
-		proposal.Command = s.storage.NewCommand()
-		proposal.Command.Operation = &pb.Command_OpenMount{OpenMount: open}
-		s.session.Hold(mountID)
-		response, err := s.storage.Propose(ctx, proposal)
-		p := &pin{mountID: mountID, result: response.GetResult()}
-		if err == nil {
-			p.request, err = newFetchRequest(p.result.GetWorkspace(), p.result.GetGeneration().GetGeneration(),
-				p.result.GetGeneration().GetDigest(), p.result.GetIndex())
-		}
-		if err == nil {
-			p.request.CatchUp, p.request.CatchUpFrom = response.GetCatchUp(), manifest.Generation(proposal.GetCachedGeneration())
-			p.request.DigestKey, p.request.KeyedDigest = manifest.ParseDigestKey(p.result.GetDigestKey()), p.result.GetGeneration().GetKeyedDigest()
-			p.request.TotalBytes, p.request.EntryCount = p.result.GetGeneration().GetTotalBytes(), p.result.GetGeneration().GetEntryCount()
-			s.writer.RecordCachedName(p.result.GetWorkspace())
-			s.workspaceIDs.Add(open.GetWorkspace(), p.request.WorkspaceID)
-			s.session.ObserveLeaseTTL(time.Duration(p.result.GetLeaseTtlNs()))
-			return p, nil
-		}
-		if apierror.HasCode(err, apierror.OutcomeUnknown) {
-			s.session.CloseMount(mountID)
-		} else {
-			s.session.Release(mountID)
-		}
-		if !apierror.HasCode(err, apierror.RequestExpired) {
-			return nil, writeback.MarkUnapplied(err)
-		}
-	}
-}
-
-func newFetchRequest(workspace *pb.WorkspaceInfo, generation uint64, digest []byte, index uint64) (fetch.Request, error) {
-	workspaceID, err := id.FromBytes[id.Workspace](workspace.GetId())
-	if err != nil || len(digest) != len(manifest.Digest{}) {
-		return fetch.Request{}, fmt.Errorf("generation %d of workspace %q has a malformed ID %x or digest %x",
-			generation, workspace.GetName(), workspace.GetId(), digest)
-	}
-	return fetch.Request{
-		WorkspaceID: workspaceID, RootID: getRootID(workspace), Generation: manifest.Generation(generation), Digest: manifest.Digest(digest), MinIndex: index,
-	}, nil
-}
-
-// getRootID returns zero unless workspace is a fork.
-func getRootID(workspace *pb.WorkspaceInfo) id.Workspace {
-	rootID, _ := id.FromBytes[id.Workspace](workspace.GetRootId())
-	return rootID
 }
 
 // openInstance pins a generation, completes record with it, and brings it into the cache.
 func (s *service) openInstance(ctx context.Context, record *pb.LocalMount, open *pb.OpenMount) (*instance, error) {
-	open.Labels, open.ReplacedMountId = record.GetLabels(), record.GetId() // Only the record of a rebase has an ID yet.
-	if s.storage.MayHaveLostChunks() && !record.GetReadOnly() {
-		fenceIndex, err := s.storage.QueryFenceIndex(ctx) // It precedes openPin, so that every loss after the pin changes it.
+	// Only the record of a rebase has IDs yet.
+	open.Labels, open.ReplacedMountId, open.PublicMountId = record.GetLabels(), record.GetId(), record.GetPublicId()
+	p, err := workspaceapi.Route(ctx, s.Router, open.GetWorkspace(), func(cell *workspaceapi.Service) (*workspaceapi.Pin, error) {
+		finishPinning, err := s.getMountQueue(cell).admit(ctx)
 		if err != nil {
 			return nil, err
 		}
-		record.FenceIndex = fenceIndex
-	}
-	finishPinning, err := s.mounting.admit(ctx)
+		defer finishPinning()
+		return cell.OpenPin(ctx, open)
+	})
 	if err != nil {
 		return nil, err
 	}
-	p, err := s.openPin(ctx, open)
-	if finishPinning(); err != nil {
-		return nil, err
+	if open.GetGeneration() == 0 && len(open.GetCheckpointId()) == 0 {
+		s.recentMounts.recordPin(p)
 	}
-	record.Id, record.PublicId = p.mountID.Bytes(), cmp.Or(record.GetPublicId(), p.mountID.String())
-	record.Workspace, record.Index = p.result.GetWorkspace(), p.result.GetIndex()
-	record.Generation, record.Digest = uint64(p.request.Generation), p.request.Digest[:]
-	record.DigestKey, record.KeyedDigest = p.result.GetDigestKey(), p.request.KeyedDigest
-	next := &instance{id: p.mountID, record: record}
-	if next.commitState, err = s.writer.OpenCommitState(&mountstore.Mount{ID: p.mountID, Record: record, CommitState: &pb.CommitState{}}); err == nil {
-		next.view, err = s.fetcher.OpenView(ctx, s.addViewOptions(p.request, p.mountID, record.GetOnDemand()))
+	record.Id, record.PublicId = p.MountID.Bytes(), cmp.Or(record.GetPublicId(), p.MountID.String())
+	record.Workspace, record.Index, record.ClusterEpoch = p.Result.GetWorkspace(), p.Result.GetIndex(), p.Result.GetClusterEpoch()
+	record.Generation, record.Digest = uint64(p.Request.Generation), p.Request.Digest[:]
+	record.GenerationId = writeback.ComputeGenerationID(p.Result.GetGeneration())
+	record.DigestKey, record.KeyedDigest = p.Result.GetDigestKey(), p.Request.KeyedDigest
+	next := &instance{id: p.MountID, record: record, cell: p.Cell, isCopy: s.backend.GetTraits().CopiesFiles}
+	if next.commitState, err = p.Cell.GetWriter().OpenCommitState(&mountstore.Mount{ID: p.MountID, Record: record, CommitState: &pb.CommitState{}}); err == nil {
+		next.view, err = s.fetcher.OpenView(ctx, s.addViewOptions(p.Request, next, record.GetOnDemand()))
 	}
 	if err != nil {
-		s.session.CloseMount(p.mountID)
+		p.Close()
 		return nil, err
 	}
 	record.ReadDependencies = next.view.ListReadDependencies()
@@ -212,11 +163,10 @@ func (s *service) openInstance(ctx context.Context, record *pb.LocalMount, open 
 	return next, nil
 }
 
-func (s *service) addViewOptions(request fetch.Request, holder id.Mount, isOnDemand bool) fetch.Request {
-	request.Holder, request.OnDemand = holder, isOnDemand && s.supportsOnDemand
-	if preparer, ok := s.backend.(snapshot.TreePreparer); ok {
-		request.OnColdTree = func(tree manifest.Tree) { preparer.PrepareTree(request.WorkspaceID, tree) }
-	}
+func (s *service) addViewOptions(request fetch.Request, i *instance, isOnDemand bool) fetch.Request {
+	request.Holder, request.IsDetachable = i.id, i.record.GetIsDetachable()
+	request.OnDemand = isOnDemand && s.supportsOnDemand && (!request.IsDetachable || s.backend.GetTraits().SwitchesVirtualFiles)
+	request.OnColdTree = func(tree manifest.Tree) { s.backend.PrepareTree(request.WorkspaceID, tree) }
 	request.OnComplete = func(view *fetch.View) { s.backend.Prepare(view) }
 	return request
 }
@@ -231,14 +181,24 @@ func (s *service) mountSnapshot(ctx context.Context, i *instance, spec snapshot.
 			return err
 		}
 	}
-	if err := s.mounting.acquire(ctx); err != nil {
+	queue := s.getMountQueue(i.cell)
+	if err := queue.acquire(ctx); err != nil {
 		return err
 	}
-	defer s.mounting.release()
+	defer queue.release()
+	if spec.Replaces == nil {
+		if err := checkFreeDescriptors(); err != nil {
+			return err
+		}
+	}
 	beforeCopy, finishCopy := s.guardCopy(spec.Target, spec.UID)
 	spec.BeforeCopy = beforeCopy
+	i.prepareReadTracking(&spec)
 	i.snapshot, err = s.backend.Mount(ctx, spec)
 	finishCopy(err == nil)
+	if err == nil {
+		i.recordRenames(false)
+	}
 	return err
 }
 
@@ -279,13 +239,14 @@ func (s *service) closeInstance(i *instance) {
 		slog.Error("cannot delete the record of a mount; the next start removes it", "mount_id", i.id, "error", err)
 	}
 	i.commitState.Close()
+	i.reads.record.Close()
 	i.setRebasedView(nil)
 	if i.view != nil {
 		i.view.Release()
 	} else if err := s.fetcher.ReleaseHolder(i.id); err != nil {
 		slog.Warn("cannot release the view of a mount", "mount_id", i.id, "error", err)
 	}
-	s.session.CloseMount(i.id)
+	i.cell.GetSession().CloseMount(i.id)
 }
 
 func (s *service) Unmount(ctx context.Context, request *pb.UnmountRequest) (*pb.UnmountResponse, error) {
@@ -305,7 +266,7 @@ func (s *service) Unmount(ctx context.Context, request *pb.UnmountRequest) (*pb.
 	}
 	defer m.release()
 	if expected := request.GetMountId(); expected != "" && expected != m.record.GetPublicId() {
-		return nil, apierror.New(apierror.NotFound, "mount %s has ended, and %q now has mount %s", expected, m.directory, m.record.GetPublicId())
+		return nil, apierror.New(apierror.NotFound, "mount %s has ended, and %q now has mount %s", expected, m.Directory, m.record.GetPublicId())
 	}
 	if request.GetUnlessRenewed() {
 		if err := s.checkNotRenewed(m); err != nil {
@@ -315,16 +276,10 @@ func (s *service) Unmount(ctx context.Context, request *pb.UnmountRequest) (*pb.
 	if err := m.commitState.WithdrawPending(callerContext); err != nil { // It can wait for a whole outage.
 		return nil, err
 	}
-	if m.checkReported() != nil || m.commitState.HasRevocableOutcome() {
-		// A client may have recorded or revoked its acknowledgement. After a failure the stored state holds.
-		if _ = s.recoverRequests(callerContext, m); m.isRemoved {
-			return &pb.UnmountResponse{}, nil
-		}
-	}
 	if err := m.checkReported(); err != nil && request.GetUnlessUnreported() {
 		return nil, err
 	}
-	response := &pb.UnmountResponse{UnreportedCommit: m.commitState.DescribeUnreported()}
+	response := &pb.UnmountResponse{UnreportedCommit: m.commitState.DescribeUnacknowledged()}
 	if request.GetDiscard() {
 		return response, s.endMount(ctx, m, nil)
 	}
@@ -332,17 +287,27 @@ func (s *service) Unmount(ctx context.Context, request *pb.UnmountRequest) (*pb.
 }
 
 // endMount unmounts an acquired mount that has no pending commit. A nil check discards its changes.
-func (s *service) endMount(ctx context.Context, m *mount, check func(*snapshot.Capture) error) (err error) {
-	m.isEnding = true
+func (s *service) endMount(ctx context.Context, m *mountEntry, check func(*snapshot.Capture) error) error {
+	return s.endFilteredMount(ctx, m, func() snapshot.CaptureFilter { return m.commitState.Capture }, check)
+}
+
+// endFilteredMount calls getFilter after recovery, which can replace the mount's instance.
+func (s *service) endFilteredMount(
+	ctx context.Context, m *mountEntry, getFilter func() snapshot.CaptureFilter, check func(*snapshot.Capture) error,
+) (err error) {
+	defer m.BeginEnding()()
 	defer func() {
-		if m.isEnding = false; m.isRemoved {
-			logUnreported(m.directory, m.commitState.DescribeUnreported())
+		if m.IsRemoved() {
+			logUnreported(m.Directory, m.commitState.DescribeUnacknowledged())
 		}
 	}()
-	if err := s.recoverMount(ctx, m); m.isRemoved {
+	if err := s.recoverMount(ctx, m); m.IsRemoved() {
 		return nil
 	} else if err != nil && check != nil {
 		return err
+	}
+	if s.removeChangeFile(m.instance); check != nil {
+		check = s.addRetention(ctx, m, check)
 	}
 	if s.unmounting.Acquire(ctx, 1) != nil {
 		return apierror.New(apierror.Busy, "the call ended while the executor was removing its limit of %d mounts", maxConcurrentMountChanges)
@@ -350,28 +315,29 @@ func (s *service) endMount(ctx context.Context, m *mount, check func(*snapshot.C
 	if m.snapshot == nil {
 		err = s.discardUnrecovered(m)
 	} else {
-		err = m.snapshot.UnmountFiltered(ctx, m.selectUnmountFilter(), check)
+		err = m.snapshot.UnmountFiltered(ctx, getFilter(), check)
 	}
 	if s.unmounting.Release(1); err == nil {
 		s.removeMount(m)
+	} else {
+		s.removeChangeFile(m.instance)
 	}
 	return err
 }
 
-func (m *mount) checkSaved(ctx context.Context, capture *snapshot.Capture) error {
-	changes, _, err := m.commitState.ListChanges(ctx, capture)
+func (m *mountEntry) checkSaved(ctx context.Context, capture *snapshot.Capture) error {
+	changes, _, err := m.commitState.ListChanges(ctx, capture, false)
 	if err != nil {
 		return err
 	} else if len(changes) == 0 {
 		return m.confirmUnchanged(ctx)
 	}
-	return apierror.New(apierror.UncommittedChanges, "%q has %d uncommitted change(s), the first to %q", m.directory, len(changes), changes[0].GetPath())
+	return apierror.New(apierror.UncommittedChanges, "%q has %d uncommitted change(s), the first to %q", m.Directory, len(changes), changes[0].GetPath())
 }
 
 func (s *service) ListMounts(ctx context.Context, _ *pb.ListMountsRequest) (*pb.ListMountsResponse, error) {
-	s.adoptIdleRecords(ctx)
 	response := &pb.ListMountsResponse{}
-	for _, m := range s.mounts.list() {
+	for _, m := range s.mounts.List() {
 		if status := m.status.Load(); status != nil && mayUse(ctx, status.record) {
 			response.Mounts = append(response.Mounts, s.describeMount(status))
 		}
@@ -391,22 +357,29 @@ func (s *service) SetDraining(ctx context.Context, request *pb.SetDrainingReques
 		return nil, err
 	}
 	if !request.GetIsPoll() {
-		s.mounts.isDraining.Store(request.GetDraining())
+		s.mounts.IsDraining.Store(request.GetDraining())
 		s.fetcher.SetDraining(ctx, request.GetDraining())
-	} else if !s.mounts.isDraining.Load() {
+	} else if !s.mounts.IsDraining.Load() {
 		return nil, apierror.New(apierror.NotFound, "the drain has ended: it was cancelled, or the executor restarted")
 	}
-	return &pb.SetDrainingResponse{MountCount: uint32(len(s.mounts.list()))}, nil
+	return &pb.SetDrainingResponse{MountCount: uint32(len(s.mounts.List()))}, nil
 }
 
 func (s *service) describeMount(status *mountStatus) *pb.MountInfo {
 	record := status.record
 	info := &pb.MountInfo{
 		MountId: record.GetPublicId(), Directory: record.GetDirectory(), Workspace: record.GetWorkspace().GetName(),
-		Generation: max(record.GetGeneration(), status.rebasedGeneration), Labels: record.GetLabels(), Backend: record.GetBackend(), MountedNs: record.GetMountedNs(),
+		Generation: record.GetGeneration(), GenerationId: record.GetGenerationId(),
+		Labels: record.GetLabels(), Backend: record.GetBackend(), MountedNs: record.GetMountedNs(),
 		MountSocket: record.GetMountSocket(), Cgroup: record.GetCgroup(), SizeLimit: record.GetSizeLimit(),
 	}
-	info.Checkpoint, info.TtlNs = record.GetCheckpoint(), record.GetTtlNs()
+	if rebased := status.rebased; rebased.GetGeneration() > info.Generation {
+		info.Generation, info.GenerationId = rebased.GetGeneration(), rebased.GetGenerationId()
+	}
+	if status.rebasedGeneration > info.Generation {
+		info.Generation, info.GenerationId = status.rebasedGeneration, nil
+	}
+	info.Checkpoint, info.TtlNs, info.ReadTracking = record.GetCheckpoint(), record.GetTtlNs(), status.reads.describe(record)
 	var damage, dataLoss error
 	if status.snapshot != nil {
 		dataLoss = status.snapshot.CheckIntegrity()
@@ -414,20 +387,22 @@ func (s *service) describeMount(status *mountStatus) *pb.MountInfo {
 	if status.base != nil {
 		damage = status.base.CheckIntegrity()
 	}
-	info.Incomplete = status.view == nil || !status.view.IsComplete()
+	info.Incomplete = status.view == nil || !status.view.IsComplete() || awaitsDetachment(record)
 	hasReadFailed, _ := s.hasReadFailed(record) // A commit reports that the records cannot be read.
 	switch {
 	case status.recoveryErr != nil:
 		info.Problem = status.recoveryErr.Error()
+	case len(record.GetFence()) > 0:
+		info.Problem = string(commitfsm.Fence(record.GetFence()).GetCode())
 	case dataLoss != nil:
 		info.Problem = dataLoss.Error()
 	case hasReadFailed:
 		info.Problem = readFailureProblem
 	case damage != nil:
 		info.Problem = fmt.Sprintf("its base is damaged, so it cannot commit new content: %v", damage)
-	case status.hasPending:
+	case status.protocol.Phase() == commitfsm.Pending:
 		info.Problem = "the outcome of its last commit is unknown; repeat that commit, with the same options, to get it"
-	case s.session.IsExpired(status.id):
+	case status.cell.GetSession().IsExpired(status.id):
 		info.Problem = "its lease expired; rebase it, or commit it with --to-fork"
 	case status.unreported != nil:
 		info.Problem = "no caller has received the result of its last commit; repeat that commit, with the same options, to get it"
@@ -439,39 +414,62 @@ func (s *service) describeMount(status *mountStatus) *pb.MountInfo {
 	return info
 }
 
-// mayUse reports whether the caller is the mount's owner, its creator or root.
+// mayUse reports whether the caller is the mount's owner, its creator or root, and isWithinToken holds.
 func mayUse(ctx context.Context, record *pb.LocalMount) bool {
 	userID := getCaller(ctx).UID
-	return userID == 0 || userID == record.GetOwner().GetUid() || userID == record.GetCreator().GetUid()
+	return isWithinToken(ctx, record) && (userID == 0 || userID == record.GetOwner().GetUid() || userID == record.GetCreator().GetUid())
+}
+
+// isWithinToken reports whether the call has no token, or one that could have made the mount.
+func isWithinToken(ctx context.Context, record *pb.LocalMount) bool {
+	grant := access.GetGrant(ctx)
+	return grant == nil || grant.Covers(record.GetWorkspace().GetName()) && (record.GetReadOnly() || slices.Contains(grant.Rights, access.Write))
+}
+
+// checkToken hides a mount that the call's token could not have made, and names the workspace for the audit log. m need not be acquired.
+func (m *mountEntry) checkToken(ctx context.Context) error {
+	if status := m.status.Load(); status != nil {
+		if access.RecordWorkspace(ctx, status.record.GetWorkspace().GetName()); !isWithinToken(ctx, status.record) {
+			return newNotMountedError(m.Directory)
+		}
+	}
+	return nil
 }
 
 // acquireMount returns the caller's mount at a directory. The caller releases it.
-func (s *service) acquireMount(ctx context.Context, directory []byte) (*mount, error) {
+func (s *service) acquireMount(ctx context.Context, directory []byte) (*mountEntry, error) {
 	m, err := s.mounts.find(directory, getCaller(ctx))
 	if err != nil {
 		return nil, err
 	}
-	if err := m.checkExpectedID(ctx); err != nil {
-		return nil, err
-	}
-	if err := m.acquire(ctx); err != nil {
-		return nil, err
-	}
-	if m.isRemoved {
-		err = newNotMountedError(m.directory)
-	} else if err = m.checkExpectedID(ctx); err == nil && !mayUse(ctx, m.record) {
-		err = apierror.New(apierror.PermissionDenied, "the mount at %q belongs to user %d, and the caller is user %d",
-			m.directory, m.record.GetOwner().GetUid(), getCaller(ctx).UID)
-	}
-	if err != nil {
-		m.release()
+	if err := m.acquireAsCaller(ctx, ""); err != nil {
 		return nil, err
 	}
 	return m, nil
 }
 
+// acquireAsCaller acquires m if it still exists, the call names no other mount, and the caller may use it. ticket may be empty.
+func (m *mountEntry) acquireAsCaller(ctx context.Context, ticket string) (err error) {
+	if err := cmp.Or(m.checkToken(ctx), m.checkExpectedID(ctx)); err != nil {
+		return err
+	}
+	if err := m.acquireWithTicket(ctx, ticket); err != nil {
+		return err
+	}
+	if m.IsRemoved() {
+		err = newNotMountedError(m.Directory)
+	} else if err = m.checkExpectedID(ctx); err == nil && !mayUse(ctx, m.record) {
+		err = apierror.New(apierror.PermissionDenied, "the mount at %q belongs to user %d, and the caller is user %d",
+			m.Directory, m.record.GetOwner().GetUid(), getCaller(ctx).UID)
+	}
+	if err != nil {
+		m.release()
+	}
+	return err
+}
+
 // acquireResolved is acquireMount for the calls other than Commit that must end a pending commit first (I5). It applies none.
-func (s *service) acquireResolved(ctx context.Context, directory []byte) (*mount, error) {
+func (s *service) acquireResolved(ctx context.Context, directory []byte) (*mountEntry, error) {
 	m, err := s.acquireMount(ctx, directory)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/workspaceapi"
 )
 
 // mountQueue bounds the mounts that are being created, and makes the others wait before they pin a generation.
@@ -22,6 +23,15 @@ type mountQueue struct {
 
 func newMountQueue(slotCount int64) *mountQueue {
 	return &mountQueue{slotCount: slotCount, slots: semaphore.NewWeighted(slotCount), admission: semaphore.NewWeighted(1)}
+}
+
+// getMountQueue returns the queue of one cell. Mounts that wait for a stopped cell can hold all of its slots.
+func (s *service) getMountQueue(cell *workspaceapi.Service) *mountQueue {
+	queue, exists := s.mountQueues.Load(cell)
+	if !exists {
+		queue, _ = s.mountQueues.LoadOrStore(cell, newMountQueue(maxConcurrentMountChanges))
+	}
+	return queue.(*mountQueue)
 }
 
 // admit waits until a slot is free. The caller pins its generation, and then calls finishPinning.

@@ -15,9 +15,11 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
+	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/workspaceapi"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
@@ -37,8 +39,12 @@ var mountSocketProcedures = map[string]bool{
 	pbconnect.ExecutorServiceDeleteCheckpointProcedure:  true,
 	pbconnect.ExecutorServiceGetStatusProcedure:         true,
 	pbconnect.ExecutorServiceCommitPathsProcedure:       true,
+	pbconnect.ExecutorServiceBeginCommitProcedure:       true,
+	pbconnect.ExecutorServiceCancelCommitProcedure:      true,
+	pbconnect.ExecutorServiceAbortCommitProcedure:       true,
 	pbconnect.ExecutorServiceCommitProcedure:            true,
 	pbconnect.ExecutorServiceAcknowledgeCommitProcedure: true,
+	pbconnect.ExecutorServiceCheckProcedure:             true,
 	pbconnect.ExecutorServiceRebaseProcedure:            true,
 	pbconnect.ExecutorServiceReadLogProcedure:           true,
 	pbconnect.ExecutorServiceDiffProcedure:              true,
@@ -77,16 +83,14 @@ func (s *service) resolveSocketPath(requested []byte, mountDirectory string, cal
 	if socketPath, err = snapshot.ResolvePath(socketPath, caller, s.mounts.findOwningMount); err != nil {
 		return nil, err
 	}
-	s.mounts.mutex.Lock()
-	defer s.mounts.mutex.Unlock()
-	if manifest.IsWithin(socketPath, mountDirectory) || manifest.IsWithin(socketPath, s.dataDirectory) || s.mounts.findOuter(socketPath) != "" {
+	if manifest.IsWithin(socketPath, mountDirectory) || manifest.IsWithin(socketPath, s.dataDirectory) || s.mounts.FindOuter(socketPath) != "" {
 		return nil, apierror.New(apierror.InvalidArgument, "mount socket %q is inside a mount or the executor's data directory", socketPath)
 	}
 	return []byte(socketPath), nil
 }
 
 // openMountSocket serves the socket that record names, if any, until the mount or the executor ends. It needs the mount's lock.
-func (s *service) openMountSocket(m *mount, record *pb.LocalMount) error {
+func (s *service) openMountSocket(m *mountEntry, record *pb.LocalMount) error {
 	socketPath := string(record.GetMountSocket())
 	if socketPath == "" {
 		return nil
@@ -122,10 +126,10 @@ func (s *service) openMountSocket(m *mount, record *pb.LocalMount) error {
 }
 
 // reopenMountSockets creates the sockets of the stored mounts again. It precedes their recovery.
-func (s *service) reopenMountSockets(mounts []*mount) {
+func (s *service) reopenMountSockets(mounts []*mountEntry) {
 	for _, m := range mounts {
 		if err := s.openMountSocket(m, m.record); err != nil {
-			slog.Error("cannot create a mount socket again", "directory", m.directory, "error", err)
+			slog.Error("cannot create a mount socket again", "directory", m.Directory, "error", err)
 		}
 	}
 }
@@ -161,7 +165,7 @@ func giveSocket(target *snapshot.Target, owner *pb.Owner) error {
 }
 
 func (k *mountSocket) newServer() *http.Server {
-	server := newSocketServer(k)
+	server := newSocketServer(access.Audit(k, func(context.Context) string { return "mount:" + k.record.GetPublicId() }))
 	server.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: maxMountSocketCalls + maxMountSocketWatches}
 	var connectionCount atomic.Int32
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
@@ -177,20 +181,21 @@ func (k *mountSocket) newServer() *http.Server {
 func (k *mountSocket) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if !mountSocketProcedures[request.URL.Path] {
 		err := newScopeError("%.64q is not among its calls", path.Base(request.URL.Path))
-		transport.WriteError(writer, request, err)
+		access.Reject(writer, request, err)
 		return
 	}
 	slots := k.calls
 	if request.URL.Path == pbconnect.ExecutorServiceWatchProcedure {
 		if slots = k.watches; !slots.TryAcquire(1) {
-			transport.WriteError(writer, request, apierror.New(apierror.Busy, "this mount socket is serving its limit of %d watches", maxMountSocketWatches))
+			access.Reject(writer, request, apierror.New(apierror.Busy, "this mount socket is serving its limit of %d watches", maxMountSocketWatches))
 			return
 		}
 	} else if slots.Acquire(request.Context(), 1) != nil {
 		panic(http.ErrAbortHandler)
 	}
 	defer slots.Release(1)
-	k.service.handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), mountSocketKey{}, k)))
+	ctx := workspaceapi.WithScope(request.Context(), workspaceapi.Scope{CheckWorkspace: k.checkWorkspaceID, MountID: k.record.GetPublicId()})
+	k.service.handler.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, mountSocketKey{}, k)))
 }
 
 func newScopeError(format string, arguments ...any) error {
@@ -213,7 +218,12 @@ func (k *mountSocket) authorize(ctx context.Context, message any) error {
 	switch request := message.(type) {
 	case *pb.GetStatusRequest:
 		return k.translateDirectory(ctx, &request.Directory)
+	case *pb.CheckRequest:
+		return k.translateDirectory(ctx, &request.Directory)
 	case *pb.CheckpointRequest:
+		if k.record.GetReadOnly() { // A token without the right to write can make this mount, and a checkpoint uses quota and blocks a purge.
+			return apierror.New(apierror.PermissionDenied, "the socket of a read-only mount makes no checkpoint: use the executor's socket")
+		}
 		return k.translateDirectory(ctx, &request.Directory)
 	case *pb.ListCheckpointsRequest:
 		return k.checkWorkspace(ctx, request.GetWorkspace())
@@ -221,11 +231,16 @@ func (k *mountSocket) authorize(ctx context.Context, message any) error {
 		return nil // Storage checks that the checkpoint is one of this mount.
 	case *pb.AcknowledgeCommitRequest:
 		return k.translateDirectory(ctx, &request.Directory)
+	case *pb.AbortCommitRequest:
+		return k.translateDirectory(ctx, &request.Directory)
 	case *pb.RebaseRequest:
 		return k.translateDirectory(ctx, &request.Directory)
 	case *pb.CommitRequest:
 		if request.GetToFork() != "" {
 			return newScopeError("a commit to a fork would create workspace %q", request.GetToFork())
+		} else if k.record.GetRequiresReview() {
+			return apierror.New(apierror.PermissionDenied, "this run ends with a proposal, so its mount socket makes no commit: "+
+				"`snapws merge` saves its changes after their review")
 		}
 		return k.translateDirectory(ctx, &request.Directory)
 	case *pb.ReadLogRequest:
@@ -252,7 +267,7 @@ func (k *mountSocket) isMountRoot(caller snapshot.Credentials, requested string)
 	seen, err := caller.OpenDirectory(requested, unix.O_PATH)
 	if errors.Is(err, snapshot.ErrUnknownView) {
 		// The call can only reach this mount, so it is enough to refuse a path that evidently means another.
-		return k.service.mounts.get(path.Clean(requested)) == nil
+		return k.service.mounts.Get(path.Clean(requested)) == nil
 	} else if err != nil {
 		return false
 	}
@@ -267,11 +282,11 @@ func (k *mountSocket) checkWorkspace(ctx context.Context, name string) error {
 	if err := k.checkWorkspaceName(name); err != nil {
 		return err
 	}
-	workspace, err := k.service.getWorkspace(ctx, name)
+	workspace, err := k.service.GetWorkspace(ctx, name)
 	if err != nil {
 		return err
 	}
-	return checkSocketWorkspace(ctx, workspace)
+	return k.checkWorkspaceID(workspace)
 }
 
 func (s *service) ListProtectedPaths(context.Context, *pb.ListProtectedPathsRequest) (*pb.ListProtectedPathsResponse, error) {
@@ -279,8 +294,8 @@ func (s *service) ListProtectedPaths(context.Context, *pb.ListProtectedPathsRequ
 	for directory := range s.unpublishedCopies.Range {
 		response.Directories = append(response.Directories, []byte(directory.(string)))
 	}
-	for _, m := range s.mounts.list() {
-		response.Directories = append(response.Directories, []byte(m.directory))
+	for _, m := range s.mounts.List() {
+		response.Directories = append(response.Directories, []byte(m.Directory))
 		if status := m.status.Load(); status != nil && len(status.record.GetMountSocket()) > 0 {
 			response.Sockets = append(response.Sockets, status.record.GetMountSocket())
 		}

@@ -6,7 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quillfern/snapws/internal/executor/mount"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 )
 
 const (
@@ -43,9 +45,6 @@ func (p *preparation) interrupt() (resume func()) {
 	return func() { p.waiterCount.Add(-1) }
 }
 
-// scannedMount is a mount that holds only the run's changes, so that scanning it costs what the run has written.
-type scannedMount interface{ GetScanner() *snapshot.Scanner }
-
 // prepareCommits does the work of future commits while the runs are working, for one mount at a time, until ctx ends.
 // It changes neither a mount nor the replicated state, so a commit is correct whatever became of it.
 func (s *service) prepareCommits(ctx context.Context, uploadsEarly bool) {
@@ -57,19 +56,19 @@ func (s *service) prepareCommits(ctx context.Context, uploadsEarly bool) {
 		case <-ctx.Done():
 			return
 		}
-		mounts := s.mounts.list()
-		if len(mounts) == 0 || !snapshot.CanUseFanotify() {
-			continue // Detecting open files by leases could fail a run's open.
+		if failpoint.Inject(ctx, "executor.before-prescan") != nil {
+			continue
 		}
+		mounts := s.mounts.List()
 		minInterval := max(minPreparationInterval, time.Duration(len(mounts))*preparationIntervalPerMount)
 		for _, m := range mounts {
 			p := &m.preparation
 			if callCount := p.callCount.Load(); p.dueTime.IsZero() || callCount != p.seenCallCount {
 				p.seenCallCount, p.dueTime = callCount, time.Now().Add(minInterval)
-			} else if time.Now().After(p.dueTime) {
+			} else if time.Now().After(p.dueTime) && snapshot.CanUseFanotify() { // Detecting open files by leases could fail a run's open.
 				interval, err := m.prepareCommit(ctx, uploadsEarly)
 				if err != nil {
-					slog.Debug("cannot prepare a commit", "directory", m.directory, "error", err)
+					slog.Debug("cannot prepare a commit", "directory", m.Directory, "error", err)
 					interval = failureInterval
 				}
 				p.dueTime = time.Now().Add(max(minInterval, interval))
@@ -87,26 +86,24 @@ func getScanInterval(duration time.Duration, isChanged bool) time.Duration {
 }
 
 // prepareCommit hashes, uploads and watches the mount's finished files, unless a call uses the mount. It returns the least time until the next call.
-func (m *mount) prepareCommit(ctx context.Context, uploadsEarly bool) (interval time.Duration, _ error) {
-	if !m.idleLock.TryAcquire(1) {
-		return 0, nil
-	}
-	defer m.idleLock.Release(1)
+func (m *mountEntry) prepareCommit(ctx context.Context, uploadsEarly bool) (interval time.Duration, _ error) {
 	if !m.tryAcquire() {
 		return 0, nil
 	}
-	defer func() { <-m.lock }()
+	defer m.Lock.Release()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	m.preparation.cancel.Store(&cancel)
-	if m.preparation.waiterCount.Load() > 0 || m.isRemoved || m.instance == nil || m.record.GetReadOnly() || m.commitState.HasPending() {
+	if m.preparation.waiterCount.Load() > 0 || m.GetPhase() != mount.Mounted || m.record.GetReadOnly() || m.commitState.HasPending() {
 		return 0, nil
 	}
-	scanned, ok := m.snapshot.(scannedMount)
-	if !ok || scanned.GetScanner() == nil {
+	if m.snapshot == nil {
 		return 0, nil
 	}
-	startTime, scanner := time.Now(), scanned.GetScanner()
+	startTime, scanner := time.Now(), m.snapshot.GetScanner()
+	if scanner == nil {
+		return 0, nil
+	}
 	capture, isChanged, err := m.commitState.Prescan(ctx, scanner)
 	if err != nil {
 		return 0, err

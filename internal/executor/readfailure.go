@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/quillfern/snapws/internal/executor/device"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/writeback"
-	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -27,10 +25,7 @@ func (s *service) hasReadFailed(record *pb.LocalMount) (bool, error) {
 		return record.GetHasReadFailed(), nil
 	}
 	failures, err := s.devices.ListFailures()
-	return slices.ContainsFunc(record.GetReadDependencies(), func(dependency []byte) bool {
-		failedID, _ := id.FromBytes[device.ID](dependency) // The zero ID has no record.
-		return failures[failedID]
-	}), err
+	return slices.ContainsFunc(parseReadDependencies(record), func(dependency device.ID) bool { return failures[dependency] }), err
 }
 
 // findReadFailure is hasReadFailed for every read that ended before the call.
@@ -44,7 +39,7 @@ func (s *service) findReadFailure(ctx context.Context, record *pb.LocalMount) (b
 }
 
 // refuseAfterReadFailure checks after the capture, so it covers every read that the captured content can depend on.
-func (s *service) refuseAfterReadFailure(m *mount, captureMount writeback.CaptureFunc) writeback.CaptureFunc {
+func (s *service) refuseAfterReadFailure(m *mountEntry, captureMount writeback.CaptureFunc) writeback.CaptureFunc {
 	return func(ctx context.Context) (*snapshot.Capture, error) {
 		capture, err := captureMount(ctx)
 		if err != nil {
@@ -53,7 +48,7 @@ func (s *service) refuseAfterReadFailure(m *mount, captureMount writeback.Captur
 		hasFailed, err := s.findReadFailure(ctx, m.record)
 		if hasFailed {
 			err = apierror.New(apierror.BaseReadFailed, "%q cannot commit: %s; nothing was committed or discarded: "+
-				"run it again on a new mount, or save the changes with `snapws commit --to-fork NAME`", m.directory, readFailureProblem)
+				"run it again on a new mount, or save the changes with `snapws commit --to-fork NAME`", m.Directory, readFailureProblem)
 		}
 		if err != nil {
 			capture.Close()
@@ -79,18 +74,14 @@ func (s *service) addReadDependencies(i *instance) error {
 
 // checkOutages marks a recovered mount whose run went on after its device server had ended, and before a reboot.
 func (s *service) checkOutages(i *instance) {
-	mount, ok := i.snapshot.(interface {
-		HasChangeBetween(start, end time.Time) (bool, error)
-	})
-	for _, dependency := range i.record.GetReadDependencies() {
-		if !ok || i.record.GetHasReadFailed() {
+	for _, serverID := range parseReadDependencies(i.record) {
+		if i.record.GetHasReadFailed() {
 			return
 		}
-		serverID, _ := id.FromBytes[device.ID](dependency) // The zero ID has no record.
 		outage, err := s.devices.FindOutage(serverID)
 		wasActive := false
 		if outage != nil {
-			wasActive, err = mount.HasChangeBetween(outage.Start, outage.End)
+			wasActive, err = i.snapshot.HasChangeBetween(outage.Start, outage.End)
 		}
 		if wasActive || err != nil {
 			record := proto.CloneOf(i.record)

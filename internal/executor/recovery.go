@@ -7,13 +7,16 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/mount"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
+	"github.com/quillfern/snapws/internal/executor/workspaceapi"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
@@ -84,19 +87,30 @@ func (s *service) loadMount(stored *mountstore.Mount) error {
 		return fmt.Errorf("the mount at %q was made by the %s backend, and this executor uses %s; start it with --backend %s and unmount first",
 			stored.Record.GetDirectory(), name, s.backend.Name(), name)
 	}
-	commitState, err := s.writer.OpenCommitState(stored)
+	cell, err := s.FindByID(stored.Record.GetWorkspace().GetId())
+	_, forkErr := s.FindByID(stored.CommitState.GetPending().GetCommand().GetCreateWorkspace().GetWorkspaceId())
+	if err := cmp.Or(err, forkErr); err != nil {
+		return fmt.Errorf("the mount at %q: %w", stored.Record.GetDirectory(), err)
+	}
+	commitState, err := cell.GetWriter().OpenCommitState(stored)
 	if err != nil {
 		return err
 	}
-	commitState.MarkRecovered()
-	s.session.Hold(stored.ID)
-	loaded := &instance{id: stored.ID, record: stored.Record, commitState: commitState}
+	isCopy := s.backend.GetTraits().CopiesFiles
+	commitState.MarkRecovered(isCopy)
+	cell.GetSession().Hold(stored.ID)
+	loaded := &instance{id: stored.ID, record: stored.Record, cell: cell, commitState: commitState, isCopy: isCopy}
+	_, err = os.Lstat(s.getChangeFilePath(loaded))
+	if loaded.hasChangeFile = !errors.Is(err, fs.ErrNotExist); stored.Record.GetIsUnmounted() {
+		s.unconfirmed.Store(loaded.id, loaded)
+		return nil
+	}
 	directory := string(stored.Record.GetDirectory())
 	s.backend.BlockTarget(stored.ID, directory)
-	m := s.mounts.get(directory)
+	m := s.mounts.Get(directory)
 	if m == nil {
-		m = s.mounts.add(directory)
-		m.instance, m.recoveryErr = loaded, errNotRecovered
+		m = &mountEntry{instance: loaded}
+		s.mounts.AddStored(directory, m, errNotRecovered)
 	} else {
 		m.alternatives = append(m.alternatives, loaded)
 	}
@@ -113,8 +127,13 @@ func waitForRecovery(ctx context.Context, recovered <-chan struct{}) {
 }
 
 // recoverMounts repeats until every mount is recovered. It closes firstPassDone.
-func (s *service) recoverMounts(ctx context.Context, mounts []*mount, firstPassDone chan<- struct{}) {
+func (s *service) recoverMounts(ctx context.Context, mounts []*mountEntry, firstPassDone chan<- struct{}) {
 	isComplete := s.runRecoveryPass(ctx, mounts)
+	for _, retained := range s.unconfirmed.Range {
+		if err := s.recoverView(ctx, retained.(*instance)); err != nil {
+			slog.Warn("cannot keep the base of an ended mount in the cache", "error", err)
+		}
+	}
 	if ctx.Err() == nil {
 		s.fetcher.ReleaseUnrecovered()
 	}
@@ -129,7 +148,7 @@ func (s *service) recoverMounts(ctx context.Context, mounts []*mount, firstPassD
 	}
 }
 
-func (s *service) runRecoveryPass(ctx context.Context, mounts []*mount) (isComplete bool) {
+func (s *service) runRecoveryPass(ctx context.Context, mounts []*mountEntry) (isComplete bool) {
 	var group errgroup.Group
 	group.SetLimit(recoveryConcurrency)
 	for _, m := range mounts {
@@ -138,13 +157,13 @@ func (s *service) runRecoveryPass(ctx context.Context, mounts []*mount) (isCompl
 				return err
 			}
 			defer m.release()
-			previous := m.recoveryErr
+			previous := m.GetRecoveryError()
 			err := s.recoverMount(ctx, m)
-			if m.isRemoved {
+			if m.IsRemoved() {
 				return nil
 			}
 			if err != nil && err.Error() != previous.Error() {
-				slog.Warn("cannot recover a mount", "directory", m.directory, "error", err)
+				slog.Warn("cannot recover a mount", "directory", m.Directory, "error", err)
 			}
 			return err
 		})
@@ -153,9 +172,9 @@ func (s *service) runRecoveryPass(ctx context.Context, mounts []*mount) (isCompl
 }
 
 // recoverMount gives an acquired mount its snapshot, if it has none. It removes a mount that was never published or had ended.
-func (s *service) recoverMount(ctx context.Context, m *mount) error {
-	if m.isRemoved {
-		return newNotMountedError(m.directory)
+func (s *service) recoverMount(ctx context.Context, m *mountEntry) error {
+	if m.IsRemoved() {
+		return newNotMountedError(m.Directory)
 	}
 	if m.snapshot != nil {
 		return nil
@@ -170,50 +189,35 @@ func (s *service) recoverMount(ctx context.Context, m *mount) error {
 					s.closeInstance(other)
 				}
 			}
-			m.instance, m.alternatives, m.recoveryErr = candidate, nil, nil
+			m.instance, m.alternatives = candidate, nil
+			m.MarkMounted()
 			s.thawAfterRecovery(m, nil)
 			s.recoverRebasedView(ctx, candidate)
+			s.removeChangeFile(candidate)
 			return nil
 		}
 		failure = cmp.Or(failure, err)
 	}
-	if s.thawAfterRecovery(m, failure); failure == nil && !m.isEnding && (m.commitState.HasPending() || m.checkReported() != nil) {
-		m.recoveryErr = apierror.New(apierror.NotFound, "the snapshot at %q is gone, and only the result of its last commit is left", m.directory)
-		return m.recoveryErr
+	if s.thawAfterRecovery(m, failure); failure == nil && m.GetPhase() != mount.Ending && (m.commitState.HasPending() || m.checkReported() != nil) {
+		m.MarkUnrecovered(apierror.New(apierror.NotFound, "the snapshot at %q is gone, and only the result of its last commit is left", m.Directory))
+		return m.GetRecoveryError()
 	} else if failure != nil {
-		m.recoveryErr = fmt.Errorf("cannot recover the mount at %q, whose changes are kept: %w", m.directory, failure)
-		return m.recoveryErr
+		m.MarkUnrecovered(fmt.Errorf("cannot recover the mount at %q, whose changes are kept: %w", m.Directory, failure))
+		return m.GetRecoveryError()
 	}
 	s.removeMount(m)
-	return newNotMountedError(m.directory)
+	return newNotMountedError(m.Directory)
 }
 
 // recoverInstance returns false without an error if the backend has no such snapshot.
 func (s *service) recoverInstance(ctx context.Context, i *instance) (isPublished bool, err error) {
-	if i.view == nil {
-		request, err := newFetchRequest(i.record.GetWorkspace(), i.record.GetGeneration(), i.record.GetDigest(), i.record.GetIndex())
-		if err != nil {
-			return false, err
-		}
-		request.DigestKey, request.KeyedDigest = manifest.ParseDigestKey(i.record.GetDigestKey()), i.record.GetKeyedDigest()
-		// A mount that began complete stays so.
-		request = s.addViewOptions(request, i.id, len(i.record.GetReadDependencies()) > 0 || i.record.GetLazy())
-		if i.view, err = s.fetcher.RecoverView(ctx, request); apierror.HasCode(err, apierror.NotFound) {
-			return false, apierror.New(apierror.BaseExpired, "the cache lost generation %d and storage has collected it (%v); the changed files are under %q",
-				i.record.GetGeneration(), err, s.mountDirectory)
-		} else if err != nil {
-			return false, err
-		}
-		i.commitState.SetBase(i.getBase())
+	if err := s.recoverView(ctx, i); err != nil {
+		return false, err
 	}
 	if err := s.addReadDependencies(i); err != nil {
 		return false, err
 	}
-	spec := s.newSpec(i)
-	if spec.SavedTrees, err = i.commitState.ListSavedTrees(); err != nil {
-		slog.Warn("cannot read the paths of a pending commit", "directory", spec.Target, "error", err) // The next commit reports it.
-	}
-	recovered, err := s.backend.Recover(ctx, spec)
+	recovered, err := s.backend.Recover(ctx, s.newSpec(i))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	} else if err != nil {
@@ -223,6 +227,9 @@ func (s *service) recoverInstance(ctx context.Context, i *instance) (isPublished
 		return false, err
 	}
 	i.snapshot = recovered
+	i.recordRenames(true)
+	i.recoverReadTracking()
+	s.verifyAfterRestart(ctx, i)
 	s.checkOutages(i)
 	if i.record.GetLazy() {
 		record := proto.CloneOf(i.record)
@@ -235,19 +242,44 @@ func (s *service) recoverInstance(ctx context.Context, i *instance) (isPublished
 }
 
 // discardUnrecovered deletes the snapshots of a mount that recovery failed for.
-func (s *service) discardUnrecovered(m *mount) (err error) {
+func (s *service) discardUnrecovered(m *mountEntry) (err error) {
 	for _, i := range m.listInstances() {
-		err = errors.Join(err, s.backend.Discard(i.id, m.directory))
+		err = errors.Join(err, s.backend.Discard(i.id, m.Directory))
 	}
 	s.thawAfterRecovery(m, nil)
 	return err
 }
 
 // removeMount deletes an acquired mount that has no snapshot in place.
-func (s *service) removeMount(m *mount) {
+func (s *service) removeMount(m *mountEntry) {
 	for _, i := range m.listInstances() {
-		s.closeInstance(i)
+		if i.hasChangeFile {
+			s.retainInstance(i)
+		} else {
+			s.closeInstance(i)
+		}
 	}
 	s.mounts.remove(m)
 	s.deleteClaim(m.record)
+}
+
+func (s *service) recoverView(ctx context.Context, i *instance) error {
+	if i.view != nil {
+		return nil
+	}
+	request, err := workspaceapi.NewFetchRequest(i.record.GetWorkspace(), i.record.GetGeneration(), i.record.GetDigest(), i.record.GetIndex())
+	if err != nil {
+		return err
+	}
+	request.DigestKey, request.KeyedDigest = manifest.ParseDigestKey(i.record.GetDigestKey()), i.record.GetKeyedDigest()
+	// A mount that began complete stays so.
+	request = s.addViewOptions(request, i, len(i.record.GetReadDependencies()) > 0 || i.record.GetLazy())
+	if i.view, err = s.fetcher.RecoverView(ctx, request); apierror.HasCode(err, apierror.NotFound) {
+		return apierror.New(apierror.BaseExpired, "the cache lost generation %d and storage has collected it (%v); the changed files are under %q",
+			i.record.GetGeneration(), err, s.mountDirectory)
+	} else if err != nil {
+		return err
+	}
+	i.commitState.SetBase(i.getBase())
+	return nil
 }

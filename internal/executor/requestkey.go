@@ -3,24 +3,15 @@ package executor
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/executor/writeback"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/executor/mount"
 	"github.com/quillfern/snapws/proto/pb"
 )
-
-func (s *service) LookupCommit(ctx context.Context, request *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error) {
-	if err := normalizePreconditions(request.GetRequireUnchanged()); err != nil {
-		return nil, err
-	}
-	result, err := s.writer.LookupCommit(ctx, request)
-	info := result.GetGeneration()
-	return &pb.LookupCommitResponse{
-		Generation: info.GetGeneration(), BaseGeneration: info.GetBaseGeneration(), IsUnchanged: result.GetOmissions().GetIsComplete(),
-	}, err
-}
 
 // A mountKey is the scope of a mount's request key on one executor.
 type mountKey struct{ workspace, requestKey string }
@@ -45,12 +36,13 @@ func (s *service) lockMountKey(ctx context.Context, request *pb.MountRequest) (u
 func resolveMountRequest(request *pb.MountRequest, record *pb.LocalMount) *pb.MountRequest {
 	resolved := proto.CloneOf(request)
 	resolved.Directory, resolved.Owner, resolved.ReservationId = record.GetDirectory(), record.GetOwner(), nil
+	resolved.PrefersOnDemand = false // A client that is upgraded between a request and its repeat begins to send this.
 	return resolved
 }
 
 // replayMount returns the mount that an earlier request with the same key made, while it exists. request is resolved.
 func (s *service) replayMount(ctx context.Context, request *pb.MountRequest) (*pb.MountInfo, error) {
-	for _, m := range s.mounts.list() {
+	for _, m := range slices.Collect(s.mounts.All()) {
 		status := m.status.Load()
 		if status == nil {
 			continue
@@ -83,20 +75,20 @@ func (s *service) replayMount(ctx context.Context, request *pb.MountRequest) (*p
 // It returns nil and no error if the mount has ended.
 //
 // It takes the lock, which a commit may hold for long, only to wait for a recovery or a removal. It stores the claim and then
-// reads isCanceling, and CancelMount does the reverse. So either the cancellation sees the claim, or the repeat waits for its result.
-func (s *service) claimKeyedMount(ctx context.Context, m *mount, status *mountStatus) (*mountStatus, error) {
+// reads the phase, and CancelMount does the reverse. So either the cancellation sees the claim, or the repeat waits for its result.
+func (s *service) claimKeyedMount(ctx context.Context, m *mountEntry, status *mountStatus) (*mountStatus, error) {
 	if err := s.store.AddClaim(status.record.GetPublicId()); err != nil {
 		return nil, err
 	}
 	s.renewMount(m)
-	if status.recoveryErr == nil && !m.isCanceling.Load() && !m.expiry.isUnmounting.Load() && s.mounts.get(m.directory) == m {
+	if m.GetPhase() == mount.Mounted && status.recoveryErr == nil {
 		return status, nil
 	}
 	if err := m.acquire(ctx); err != nil {
-		return nil, writeback.MarkUnapplied(err)
+		return nil, storageclient.MarkUnapplied(err)
 	}
 	defer m.release()
-	if err := s.recoverMount(ctx, m); m.isRemoved {
+	if err := s.recoverMount(ctx, m); m.IsRemoved() {
 		s.deleteClaim(status.record) // The removal may have preceded AddClaim.
 		return nil, nil
 	} else if err != nil {

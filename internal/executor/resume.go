@@ -6,12 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/commitfsm"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/workspaceapi"
 	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
@@ -36,20 +40,22 @@ func (s *service) createInstance(ctx context.Context, record *pb.LocalMount, req
 		if err != nil {
 			return nil, err
 		}
+		next.inheritReads(&pb.TrackedReads{Globs: slices.Concat(request.GetTrackReads(), record.GetWorkspace().GetRules().GetTrackReads())})
 		return next, s.publishInstance(ctx, next)
 	}
 	if open.GetGeneration() != 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "a checkpoint has its own generation, so the mount cannot have generation %d", open.GetGeneration())
 	}
-	checkpointID, err := s.parseCheckpointID(ctx, record.GetCheckpoint())
+	checkpointID, err := workspaceapi.ParseCheckpointID(record.GetCheckpoint())
 	if err != nil {
 		return nil, err
 	}
-	open.CheckpointId = checkpointID.Bytes()
+	open.CheckpointId, open.WorkspacePrefix = checkpointID.Bytes(), access.GetPrefix(ctx)
 	next, err := s.openInstance(ctx, record, open)
 	if err != nil {
 		return nil, err
 	}
+	next.inheritReads(&pb.TrackedReads{Globs: request.GetTrackReads()})
 	if err = s.resumeCheckpoint(ctx, next, checkpointID); err != nil {
 		if next.snapshot != nil {
 			err = errors.Join(err, next.snapshot.Unmount(context.WithoutCancel(ctx), nil))
@@ -73,7 +79,14 @@ func (s *service) resumeCheckpoint(ctx context.Context, next *instance, checkpoi
 	}
 	record, description := next.record, plan.Description
 	record.Workspace.Rules, record.HasReadFailed, record.InheritedDamage = description.GetRules(), description.GetHasReadFailed(), description.GetBaseDamage()
-	record.CommittedPathHashes = description.GetCommittedPathHashes()
+	record.Fence = description.GetFence()
+	next.inheritReads(description.GetTrackedReads())
+	if inherited := description.GetRunPreconditions(); inherited != nil {
+		record.RunPreconditions = commitfsm.JoinPreconditions(record.GetRunPreconditions(), inherited)
+	}
+	if len(description.GetTornPaths()) > 0 {
+		record.Fence = next.getFence().Add(apierror.BaseDamaged)
+	}
 	record.MovedBytes, record.ExemptFiles = snapshot.CountMovedBytes(next.view.Tree(), plan.Changes, description.GetExemptFiles())
 	next.commitState.SetBase(next.getBase())
 	resuming := proto.CloneOf(record)
@@ -84,9 +97,6 @@ func (s *service) resumeCheckpoint(ctx context.Context, next *instance, checkpoi
 	spec := s.newSpec(next)
 	spec.Changes, spec.ReadChunk, spec.ExemptBytes = plan.Changes, plan.ReadChunk, description.GetState().GetRebased().GetExemptBytes()
 	spec.Layouts = description.GetLayouts()
-	for _, path := range description.GetTornPaths() {
-		spec.TornPaths = append(spec.TornPaths, string(path))
-	}
 	if err := s.mountSnapshot(ctx, next, spec); err != nil {
 		if size := plan.CountNewBytes() - spec.ExemptBytes; apierror.HasCode(err, apierror.NoSpace) && spec.SizeLimit > 0 && size > spec.SizeLimit {
 			return apierror.New(apierror.LimitExceeded, "checkpoint %s has %d bytes of changed files, and the mount's size limit is %d",
@@ -96,12 +106,6 @@ func (s *service) resumeCheckpoint(ctx context.Context, next *instance, checkpoi
 	}
 	capture := s.newSinglePassCapture(next)
 	if err := cmp.Or(next.checkCopiedBytes(), checkVisibleToCaller(ctx, spec.Target), plan.Inherit(ctx, capture)); err != nil {
-		return err
-	}
-	if err := next.commitState.RecordFileIDs(ctx, plan.Changes, capture); err != nil {
-		return err
-	}
-	if err := inheritTornFiles(ctx, capture, spec.TornPaths); err != nil {
 		return err
 	}
 	s.recoverRebasedView(ctx, next)
@@ -115,19 +119,6 @@ func (s *service) newSinglePassCapture(i *instance) writeback.CaptureFunc {
 	})
 }
 
-// inheritTornFiles makes a resumed mount refuse to save the files at paths, as the original does.
-func inheritTornFiles(ctx context.Context, captureMount writeback.CaptureFunc, paths []string) error {
-	if len(paths) == 0 {
-		return nil
-	}
-	capture, err := captureMount(ctx)
-	if err != nil {
-		return err
-	}
-	defer capture.Close()
-	return capture.MarkTornFiles(paths)
-}
-
 // createSpool returns a file of size bytes in the data directory, which has no name.
 func (s *service) createSpool(size int64) (*os.File, error) {
 	file, err := os.CreateTemp(s.dataDirectory, "spool")
@@ -135,7 +126,7 @@ func (s *service) createSpool(size int64) (*os.File, error) {
 		return nil, err
 	}
 	if err = os.Remove(file.Name()); err == nil {
-		err = s.backend.GuardAllocation(size, func() error { return unix.Fallocate(int(file.Fd()), 0, 0, size) })
+		err = unix.Fallocate(int(file.Fd()), 0, 0, size)
 	}
 	if err != nil && !errors.Is(err, unix.EOPNOTSUPP) {
 		return nil, errors.Join(fmt.Errorf("allocate %d bytes for a checkpoint in %q: %w", size, s.dataDirectory, err), file.Close())

@@ -11,30 +11,31 @@ import (
 
 const maxGuardCalls = 64
 
-// hideFromRuns covers path, which belongs to ownerID, in the isolated runs of that user. Its permissions keep the others out.
+// hideFromRuns covers path, which belongs to ownerID, in that user's isolated runs on any executor of the machine. Its permissions keep the others out.
 // It reports whether there was such a run.
 func (s *service) hideFromRuns(path string, ownerID uint32) (hasRuns bool) {
 	if ownerID == 0 {
 		return false // A command of root is not isolated.
 	}
-	var statuses []*mountStatus
-	s.mounts.mutex.Lock()
-	for _, m := range s.mounts.mounts {
-		if status := m.status.Load(); status != nil && status.record.GetOwner().GetUid() == ownerID && runguard.MayReach(m.directory, path) {
-			statuses = append(statuses, status)
+	guards := map[string]runguard.Guard{}
+	for _, guard := range runguard.ListRegistered(path, ownerID) {
+		guards[guard.MountDirectory] = guard
+	}
+	for m := range s.mounts.All() { // Its own runs need no registry, which a container may not share.
+		if status := m.status.Load(); status != nil && status.record.GetOwner().GetUid() == ownerID && runguard.MayReach(m.Directory, path) {
+			guards[m.Directory] = runguard.Guard{MountDirectory: string(status.record.GetDirectory()), CreatorID: status.record.GetCreator().GetUid()}
 		}
 	}
-	s.mounts.mutex.Unlock()
 	var calls errgroup.Group
 	calls.SetLimit(maxGuardCalls)
-	for _, status := range statuses {
+	for _, guard := range guards {
 		calls.Go(func() error {
-			runguard.Hide(string(status.record.GetDirectory()), status.record.GetCreator().GetUid(), path)
+			guard.Hide(path)
 			return nil
 		})
 	}
 	_ = calls.Wait() // No function returns an error.
-	return len(statuses) > 0
+	return len(guards) > 0
 }
 
 // hideSocketFromRuns also drops the connections that a run may have made before the cover was in place.

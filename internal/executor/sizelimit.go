@@ -20,8 +20,7 @@ const defaultSizeLimitDivisor = 4
 type sizeLimits struct {
 	// defaultBytes is 0 if mounts have no limit by default.
 	defaultBytes int64
-	// unsupportedErr is why this executor can enforce no limit, or nil.
-	unsupportedErr error
+	isEnforced   bool
 }
 
 // prepareSizeLimits takes Config.MountSizeLimit.
@@ -30,17 +29,12 @@ func (s *service) prepareSizeLimits(configured int64) error {
 	if err := unix.Statfs(s.dataDirectory, &status); err != nil {
 		return &os.PathError{Op: "statfs", Path: s.dataDirectory, Err: err}
 	}
-	defaultBytes := max(cmp.Or(configured, int64(status.Blocks)*status.Bsize/defaultSizeLimitDivisor), 0)
-	s.fetcher.SetAllocationGuard(s.backend.GuardAllocation)
-	switch err := s.backend.PrepareSizeLimits(defaultBytes); {
-	case err == nil:
-		s.sizeLimits.defaultBytes = defaultBytes
-	case configured > 0:
-		return apierror.New(apierror.InvalidArgument, "cannot enforce --mount-size-limit %d: %w", configured, err)
-	default:
-		if s.sizeLimits.unsupportedErr = err; configured == 0 {
-			slog.Warn("mounts have no size limit, so one run can fill the disk", "reason", err)
-		}
+	if s.backend.GetTraits().EnforcesSizeLimits {
+		s.sizeLimits = sizeLimits{isEnforced: true, defaultBytes: max(cmp.Or(configured, int64(status.Blocks)*status.Bsize/defaultSizeLimitDivisor), 0)}
+	} else if configured > 0 {
+		return apierror.New(apierror.InvalidArgument, "cannot enforce --mount-size-limit %d: size limits need the overlay backend", configured)
+	} else if configured == 0 {
+		slog.Warn("mounts have no size limit, so one run can fill the disk: size limits need the overlay backend")
 	}
 	return nil
 }
@@ -49,8 +43,8 @@ func (s *service) prepareSizeLimits(configured int64) error {
 func (l sizeLimits) resolve(requested int64) (int64, error) {
 	if requested < 0 {
 		return 0, apierror.New(apierror.InvalidArgument, "the size limit is %d, and must be positive", requested)
-	} else if requested > 0 && l.unsupportedErr != nil {
-		return 0, apierror.New(apierror.InvalidArgument, "this executor cannot enforce a size limit of %d bytes: %s", requested, l.unsupportedErr.Error())
+	} else if requested > 0 && !l.isEnforced {
+		return 0, apierror.New(apierror.InvalidArgument, "this executor cannot enforce a size limit of %d bytes: size limits need the overlay backend", requested)
 	}
 	return cmp.Or(requested, l.defaultBytes), nil
 }

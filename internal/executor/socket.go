@@ -18,8 +18,10 @@ import (
 	"unsafe"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
@@ -84,10 +86,41 @@ func shareWithGroup(path, groupName string) error {
 // newHandler returns the handler of the executor's socket and of the mount sockets.
 func (s *service) newHandler() http.Handler {
 	_, handler := pbconnect.NewExecutorServiceHandler(s,
-		apierror.WithInterceptor(), connect.WithInterceptors(s.calls, streamAuthorizer{authorizeMountSocket}, connect.UnaryInterceptorFunc(s.reportRunCalls)),
-		transport.WithRequestChecks(), connect.WithReadMaxBytes(maxRequestBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(admitAbandonedCleanup)),
+		apierror.WithInterceptor(), access.WithReporter(),
+		connect.WithInterceptors(s.calls, streamAuthorizer{authorizeMountSocket}, connect.UnaryInterceptorFunc(s.reportRunCalls)),
+		transport.WithRequestChecks(), connect.WithReadMaxBytes(maxRequestBytes), access.WithAuthorizer(),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(admitAbandonedCleanup)),
 	)
-	return handler
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !hasCaller(request.Context()) {
+			access.Reject(writer, request, apierror.New(apierror.PermissionDenied, "the kernel reported no credentials for this connection"))
+			return
+		}
+		handler.ServeHTTP(writer, request.WithContext(withExpectedMountID(request.Context(), request.Header)))
+	})
+}
+
+// serveSockets serves listener until ctx ends. With a guard it requires tokens there, and serves operatorListener without.
+func (s *service) serveSockets(ctx context.Context, listener, operatorListener net.Listener, guard *access.Guard) error {
+	serve := func(ctx context.Context, listener net.Listener, handler http.Handler) error {
+		return transport.ServeHTTP(ctx, listener, newSocketServer(s.addIdentityPath(access.Audit(handler, getLocalSubject))))
+	}
+	if guard == nil {
+		return serve(ctx, listener, s.handler)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { guard.Run(ctx); return nil })
+	group.Go(func() error { return serve(ctx, listener, guard.RequireToken(s.handler)) })
+	group.Go(func() error { return serve(ctx, operatorListener, s.handler) })
+	return group.Wait()
+}
+
+// getLocalSubject names a caller without a token in the audit log.
+func getLocalSubject(ctx context.Context) string {
+	if !hasCaller(ctx) {
+		return ""
+	}
+	return "uid:" + strconv.FormatUint(uint64(getCaller(ctx).UID), 10)
 }
 
 func newSocketServer(handler http.Handler) *http.Server {
@@ -130,7 +163,7 @@ func getPeerGroups(descriptor uintptr) []uint32 {
 
 func hasCaller(ctx context.Context) bool { return ctx.Value(callerKey{}) != nil }
 
-// getCaller returns the credentials of the client. The call table admits no call without them.
+// getCaller returns the credentials of the client. The handler admits no call without them.
 func getCaller(ctx context.Context) snapshot.Credentials {
 	return ctx.Value(callerKey{}).(snapshot.Credentials)
 }
@@ -140,6 +173,9 @@ var userNames sync.Map
 
 // getAuthor returns the default author of the caller's commits.
 func (s *service) getAuthor(ctx context.Context) string {
+	if subject := access.GetSubject(ctx); subject != "" {
+		return subject
+	}
 	userID := strconv.FormatUint(uint64(getCaller(ctx).UID), 10)
 	name, ok := userNames.Load(userID)
 	if !ok {

@@ -33,7 +33,7 @@ func (s authorizedStream) Receive(message any) error {
 	return s.authorize(message)
 }
 
-// checkWorkspaceName is checkWorkspace for a call whose handler uses checkSocketWorkspace, which saves a round trip.
+// checkWorkspaceName is checkWorkspace for a call whose handler applies Scope.CheckWorkspace, which saves a round trip.
 func (k *mountSocket) checkWorkspaceName(name string) error {
 	if name != k.record.GetWorkspace().GetName() {
 		return newScopeError("%q is another workspace", name)
@@ -41,9 +41,9 @@ func (k *mountSocket) checkWorkspaceName(name string) error {
 	return nil
 }
 
-// checkSocketWorkspace refuses a call through a mount socket if the name of its workspace now means another one.
-func checkSocketWorkspace(ctx context.Context, workspace *pb.WorkspaceInfo) error {
-	if socket, ok := ctx.Value(mountSocketKey{}).(*mountSocket); ok && !bytes.Equal(workspace.GetId(), socket.record.GetWorkspace().GetId()) {
+// checkWorkspaceID refuses a call if the name of the mount's workspace now means another one.
+func (k *mountSocket) checkWorkspaceID(workspace *pb.WorkspaceInfo) error {
+	if !bytes.Equal(workspace.GetId(), k.record.GetWorkspace().GetId()) {
 		return newScopeError("%q is another workspace", workspace.GetName())
 	}
 	return nil

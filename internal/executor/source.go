@@ -4,7 +4,9 @@ import (
 	"context"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/gitindex"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/workspaceapi"
 	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -27,7 +29,7 @@ func (s *service) CompareSource(ctx context.Context, request *pb.CompareSourceRe
 	if err != nil {
 		return nil, err
 	}
-	defer s.session.CloseMount(head.mountID)
+	defer head.Close()
 	capture, err := captureSource(ctx)
 	if err != nil {
 		return nil, err
@@ -39,25 +41,35 @@ func (s *service) CompareSource(ctx context.Context, request *pb.CompareSourceRe
 		return nil, err
 	}
 	skipped := writeback.ListUnimportedPaths(capture, locks)
-	reportIdentical := func(p *pin, tree manifest.Tree) (*pb.CompareSourceResponse, error) {
-		if err := s.writer.RepairFromSource(ctx, p.mountID, p.result, tree, capture); err != nil {
+	reportIdentical := func(p *workspaceapi.Pin, tree manifest.Tree) (*pb.CompareSourceResponse, error) {
+		if err := p.Cell.GetWriter().RepairFromSource(ctx, p.MountID, p.Result, tree, capture); err != nil {
 			return nil, err
 		}
-		return &pb.CompareSourceResponse{Generation: uint64(p.request.Generation), Skipped: skipped}, nil
+		return &pb.CompareSourceResponse{Generation: uint64(p.Request.Generation), Skipped: skipped}, nil
 	}
-	differentPath := findDifferentPath(saved, source, captured)
-	if differentPath == "" {
+	compareWith := func(p *workspaceapi.Pin, tree manifest.Tree) (string, error) {
+		return findDifferentPath(tree, source, captured, func(index manifest.Entry) (bool, error) {
+			return p.Cell.GetWriter().HasSameGitIndex(ctx, p.MountID, p.Result, index, capture)
+		})
+	}
+	differentPath, err := compareWith(head, saved)
+	if err != nil {
+		return nil, err
+	} else if differentPath == "" {
 		return reportIdentical(head, saved)
 	}
-	if head.request.Generation > 1 {
+	if head.Request.Generation > 1 {
 		// Runs may have committed since the directory was imported.
 		first, p, err := s.readGeneration(ctx, request.GetWorkspace(), 1)
 		if err != nil && !apierror.HasCode(err, apierror.NotFound) {
 			return nil, err
 		}
 		if err == nil {
-			defer s.session.CloseMount(p.mountID)
-			if findDifferentPath(first, source, captured) == "" {
+			defer p.Close()
+			path, err := compareWith(p, first)
+			if err != nil {
+				return nil, err
+			} else if path == "" {
 				return reportIdentical(p, first)
 			}
 		}
@@ -66,26 +78,43 @@ func (s *service) CompareSource(ctx context.Context, request *pb.CompareSourceRe
 }
 
 // readGeneration returns the manifest of a generation, or of the newest one for 0, and its pin, which the caller closes.
-func (s *service) readGeneration(ctx context.Context, workspace string, generation uint64) (manifest.Tree, *pin, error) {
-	p, err := s.openPin(ctx, &pb.OpenMount{Workspace: workspace, Generation: generation})
+func (s *service) readGeneration(ctx context.Context, workspace string, generation uint64) (manifest.Tree, *workspaceapi.Pin, error) {
+	p, err := s.OpenPin(ctx, &pb.OpenMount{Workspace: workspace, Generation: generation})
 	if err != nil {
 		return manifest.Tree{}, nil, err
 	}
-	tree, err := s.fetcher.ReadTree(ctx, p.request)
+	tree, err := s.fetcher.ReadTree(ctx, p.Request)
 	if err != nil {
-		s.session.CloseMount(p.mountID)
+		p.Close()
 		return manifest.Tree{}, nil, err
 	}
 	return tree, p, nil
 }
 
-// findDifferentPath returns the first path that differs in more than its modification time, or "".
+// findDifferentPath returns the first path that differs in more than its modification time or the cached data of a Git index, or "".
 // captured has the lock files, and Git's indexes as Git wrote them, which is how the first release saved them.
-func findDifferentPath(saved, source, captured manifest.Tree) string {
+func findDifferentPath(saved, source, captured manifest.Tree, hasSameEntries func(savedIndex manifest.Entry) (bool, error)) (string, error) {
 	for before, after := range manifest.Diff(saved, source) {
-		if !before.HasSameContent(after) && !before.HasSameContent(captured.Get(after.Path)) {
-			return after.Path
+		if before.HasSameContent(after) || before.HasSameContent(captured.Get(after.Path)) {
+			continue
+		} else if !gitindex.IsIndex(saved, before) || !gitindex.IsIndex(source, after) {
+			return after.Path, nil
+		}
+		if isSame, err := hasSameEntries(before); !isSame {
+			return after.Path, err
 		}
 	}
-	return ""
+	return "", nil
+}
+
+// Create adds source_directory to the call of workspaceapi.
+func (s *service) Create(ctx context.Context, request *pb.CreateRequest) (*pb.CreateResponse, error) {
+	var capture writeback.CaptureFunc
+	if len(request.GetSourceDirectory()) > 0 {
+		var err error
+		if capture, err = s.newSourceCapture(request.GetSourceDirectory()); err != nil {
+			return nil, err
+		}
+	}
+	return s.Import(ctx, request, capture)
 }

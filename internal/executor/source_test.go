@@ -10,7 +10,13 @@ import (
 
 func TestLockFileThatTheReleaseImportedIsNoDifference(t *testing.T) {
 	withLock := manifest.Tree{}.Apply([]manifest.Entry{{Path: "LOCK", Kind: manifest.File, Mode: 0o644}})
-	require.Empty(t, findDifferentPath(withLock, manifest.Tree{}, withLock))
-	require.Equal(t, "LOCK", findDifferentPath(withLock, manifest.Tree{}, manifest.Tree{}))
-	require.Equal(t, "LOCK", findDifferentPath(manifest.Tree{}, withLock, withLock))
+	require.Empty(t, requireComparison(t, withLock, manifest.Tree{}, withLock))
+	require.Equal(t, "LOCK", requireComparison(t, withLock, manifest.Tree{}, manifest.Tree{}))
+	require.Equal(t, "LOCK", requireComparison(t, manifest.Tree{}, withLock, withLock))
+}
+
+func requireComparison(t *testing.T, saved, source, captured manifest.Tree) (differentPath string) {
+	differentPath, err := findDifferentPath(saved, source, captured, func(manifest.Entry) (bool, error) { return false, nil })
+	require.NoError(t, err)
+	return differentPath
 }

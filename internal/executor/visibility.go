@@ -9,11 +9,24 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/platform/runroot"
 )
+
+// propagateToCaller gives a caller that is root the mount of its run, if its mount namespace has not received it.
+// That lets a run start another on a machine whose mounts are private. Only a run's mount point is sure to be removed, which detaches the clone.
+func propagateToCaller(ctx context.Context, directory string) error {
+	if caller := getCaller(ctx); caller.UID == 0 && runroot.Find(directory) != "" {
+		return caller.PropagateMount(directory)
+	}
+	return nil
+}
 
 // checkVisibleToCaller returns an error if directory or its parent names another directory in the caller's mount namespace, or may do so.
 // A run would work there, and its commit would find no changes. A caller that lacks both may pass the path to a container runtime.
 func checkVisibleToCaller(ctx context.Context, directory string) error {
+	if err := propagateToCaller(ctx, directory); err != nil {
+		return err
+	}
 	caller := getCaller(ctx)
 	for _, path := range []string{directory, filepath.Dir(directory)} {
 		descriptor, err := caller.OpenDirectory(path, unix.O_PATH)

@@ -12,12 +12,19 @@ package format
 type StateVersion = uint32
 
 const (
-	// StateVersion1 is the version of a new log.
+	// StateVersion1 is the version of the first release, and of an empty state.
 	StateVersion1 StateVersion = 1
 	// StateVersion2 covers every command and field whose comment in proto/ says "Since version 2".
 	StateVersion2 StateVersion = 2
 	// StateVersion3 covers every command, field and rule whose comment says "Since version 3".
 	StateVersion3 StateVersion = 3
+	// StateVersion4 covers every command, field and rule whose comment says "Since version 4".
+	StateVersion4 StateVersion = 4
+	// OldestStateVersion is the oldest version whose rules this build has. It reads an older state, and raises its version before any other command.
+	OldestStateVersion = StateVersion3
 	// NewestStateVersion is the newest version that this build supports.
-	NewestStateVersion = StateVersion3
+	NewestStateVersion = StateVersion4
 )
+
+// IntermediateRelease has the rules of every version up to OldestStateVersion. It is the oldest release that runs beside this build.
+const IntermediateRelease = "53cc2b5"

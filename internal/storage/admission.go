@@ -9,19 +9,18 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/storage/admission"
+	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
 
 const (
 	// requestBudgetBytes bounds the bodies of the running requests. Each also pays for its goroutines and buffers.
-	requestBudgetBytes   = 256 << 20
+	// The commands that wait for admission take half of it, unless they are large.
+	requestBudgetBytes   = 2 * 2 * admission.MaxWaitingCount * requestOverheadBytes
 	requestOverheadBytes = 32 << 10
-	// maxOpeningMounts bounds the new work that the leader starts at once. Further mounts wait in order and cost no processor time,
-	// so under overload the commits of running work and Raft's messages keep their latency. See journal/overload.md.
-	maxOpeningMounts = 64
-	// maxWaitingMounts leaves half of requestBudgetBytes to other requests.
-	maxWaitingMounts = requestBudgetBytes / requestOverheadBytes / 2
 	// admissionTimeout is how long a request waits for capacity before it is refused.
 	admissionTimeout = 100 * time.Millisecond
 )
@@ -41,45 +40,55 @@ func acquireCapacity(ctx context.Context, capacity *semaphore.Weighted, weight i
 
 // admitCommand waits until the command may be proposed. The caller calls finish once the command has been applied.
 func (s *service) admitCommand(ctx context.Context, command *pb.Command) (finish func(), err error) {
-	if command.GetOpenMount() == nil {
-		unlock, err := s.admitCommit(ctx, command.GetCommit())
-		if err != nil {
-			return nil, err
-		}
-		releaseSlot, err := s.largeCommitSlots.admitCommit(ctx, command.GetCommit())
-		if err != nil {
-			unlock()
-			return nil, err
-		}
-		return func() { releaseSlot(); unlock() }, nil
+	if open := command.GetOpenMount(); open != nil {
+		return s.admission.AdmitMount(ctx, func() string { return manifest.GetNamespace(open.GetWorkspace()) })
 	}
-	if err := acquireCapacity(ctx, s.mountQueueSlots, 1); err != nil {
+	commit := command.GetCommit()
+	if commit == nil {
+		return func() {}, nil
+	}
+	unlock, err := s.admitCommit(ctx, commit)
+	if err != nil {
 		return nil, err
 	}
-	defer s.mountQueueSlots.Release(1)
-	waitingMountCount.Inc()
-	defer waitingMountCount.Dec()
-	if err := s.mountSlots.Acquire(ctx, 1); err != nil {
-		return nil, apierror.New(apierror.Busy, "the leader is overloaded: %w", err)
+	releaseLargeSlot, err := s.largeCommitSlots.admitCommit(ctx, commit)
+	if err != nil {
+		unlock()
+		return nil, err
 	}
-	return func() { s.mountSlots.Release(1) }, nil
+	releaseSlot, err := s.admission.AdmitCommit(ctx, func() string {
+		name, _ := queryState(s.replica, func(view *state.View) (string, error) { return view.GetWorkspaceName(commit.GetWorkspaceId()) })
+		return manifest.GetNamespace(name) // Any namespace will do for a commit that apply rejects.
+	})
+	if err != nil {
+		releaseLargeSlot()
+		unlock()
+		return nil, err
+	}
+	return func() { releaseSlot(); releaseLargeSlot(); unlock() }, nil
 }
 
-// limitRequestBytes refuses a request before its body is read, once the running ones fill the budget.
-func limitRequestBytes(next http.Handler) http.Handler {
-	budget := semaphore.NewWeighted(requestBudgetBytes)
+// admitRequest rejects a request once the running ones fill the budget.
+func (s *service) admitRequest(ctx context.Context, procedure string, byteCount int64) (release func(), _ error) {
+	if procedure == pbconnect.StorageServiceReserveProcedure || procedure == pbconnect.StorageServiceGetNodeStatusProcedure {
+		return func() {}, nil // The reservation queue has its own bound, and failover depends on the status.
+	}
+	weight := requestOverheadBytes + byteCount
+	if err := acquireCapacity(ctx, s.requestBudget, weight); err != nil {
+		return nil, err
+	}
+	return func() { s.requestBudget.Release(weight) }, nil
+}
+
+// limitRequestBytes applies admitRequest before the body is read.
+func (s *service) limitRequestBytes(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch request.URL.Path {
-		case pbconnect.StorageServiceReserveProcedure, pbconnect.StorageServiceGetNodeStatusProcedure:
-			// The reservation queue has its own bound, and failover depends on the status.
-		default:
-			weight := requestOverheadBytes + max(request.ContentLength, 0)
-			if err := acquireCapacity(request.Context(), budget, weight); err != nil {
-				transport.WriteError(writer, request, err)
-				return
-			}
-			defer budget.Release(weight)
+		release, err := s.admitRequest(request.Context(), request.URL.Path, max(request.ContentLength, 0))
+		if err != nil {
+			transport.WriteError(writer, request, err)
+			return
 		}
+		defer release()
 		next.ServeHTTP(writer, request)
 	})
 }

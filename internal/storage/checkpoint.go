@@ -14,3 +14,7 @@ func (s *service) ListCheckpoints(ctx context.Context, request *pb.ListCheckpoin
 func (s *service) FindCommittedChanges(ctx context.Context, request *pb.FindCommittedChangesRequest) (*pb.FindCommittedChangesResponse, error) {
 	return answerRead(ctx, s.replica, 0, request, (*state.View).FindCommittedChanges)
 }
+
+func (s *service) CheckCopyGroups(ctx context.Context, request *pb.CheckCopyGroupsRequest) (*pb.CheckCopyGroupsResponse, error) {
+	return answerRead(ctx, s.replica, 0, request, (*state.View).CheckCopyGroups)
+}

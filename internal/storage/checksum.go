@@ -3,8 +3,6 @@ package storage
 import (
 	"context"
 	"time"
-
-	"github.com/quillfern/snapws/internal/format"
 )
 
 const stateCheckInterval = 2 * time.Second
@@ -17,7 +15,7 @@ func (s *service) runStateChecks(ctx context.Context) error {
 			return nil
 		case <-ticks:
 		}
-		if s.replica.Status().IsLeader && s.replica.isActive(format.StateVersion2) {
+		if s.replica.Status().IsLeader {
 			_ = s.replica.ProposeStateCheck(ctx) // The next check covers the same range.
 		}
 	}

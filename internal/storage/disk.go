@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -61,18 +59,8 @@ func (s *service) handOverToWritableMember(ctx context.Context) {
 		polls.Go(func() { statuses[index], _ = s.pollMember(ctx, member) }) // A silent member is excluded.
 	}
 	polls.Wait()
-	completeVersion1Statuses(members, statuses, s.packs.ListWritableMembers(ctx))
 	if excludedIDs, isUseful := planHandover(members, statuses, s.replica.Status().IsDiskFull); isUseful {
 		s.replica.HandOverLeadership(ctx, excludedIDs...)
-	}
-}
-
-// completeVersion1Statuses sets has_free_space, which a build of version 1 does not report, for such members whose pack stores are writable.
-func completeVersion1Statuses(members []*pb.Member, statuses []*pb.GetNodeStatusResponse, writable []*pb.Member) {
-	for index, status := range statuses {
-		if status != nil && status.GetNode().GetSupportedFormatVersion() < format.StateVersion2 {
-			status.HasFreeSpace = slices.ContainsFunc(writable, func(member *pb.Member) bool { return member.GetId() == members[index].GetId() })
-		}
 	}
 }
 

@@ -27,12 +27,3 @@ func TestBlockedLeaderHandsOverToANearlyFullMember(t *testing.T) {
 		require.Equal(t, test.excludedIDs, excludedIDs, name)
 	}
 }
-
-func TestFullLeaderHandsOverToWritableMembersOfVersion1(t *testing.T) {
-	members := []*pb.Member{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4}, {Id: 5}}
-	statuses := []*pb.GetNodeStatusResponse{{Node: &pb.NodeStatus{SupportedFormatVersion: 2}}, {}, {}, {}, {}}
-	completeVersion1Statuses(members, statuses, members[:4])
-	excludedIDs, isUseful := planHandover(members, statuses, false)
-	require.True(t, isUseful)
-	require.Equal(t, []uint64{1, 5}, excludedIDs)
-}

@@ -15,3 +15,7 @@ func (s *service) ReadHead(ctx context.Context, request *pb.ReadHeadRequest) (*p
 	cached := &pb.ProposeRequest{CachedWorkspaceId: result.GetWorkspace().GetId(), CachedGeneration: request.GetCachedGeneration()}
 	return &pb.ReadHeadResponse{Head: result, CatchUp: s.readCatchUp(cached, result)}, nil
 }
+
+func (s *service) ReadHeadTotals(_ context.Context, request *pb.ReadHeadTotalsRequest) (*pb.ReadHeadTotalsResponse, error) {
+	return queryState(s.replica, func(view *state.View) (*pb.ReadHeadTotalsResponse, error) { return view.ReadHeadTotals(request) })
+}

@@ -77,3 +77,12 @@ func (s *service) ReportInstance(ctx context.Context, request *pb.ReportInstance
 	}
 	return s.instances.recordReport(transport.GetPeer(ctx).Name, request.GetInstance(), time.Now()), nil
 }
+
+// isSoleInstance is ReportInstance for a heartbeat, whose instance may be "".
+func (s *service) isSoleInstance(ctx context.Context, instance string) bool {
+	if instance == "" {
+		return false
+	}
+	response, err := s.ReportInstance(ctx, &pb.ReportInstanceRequest{Instance: instance})
+	return err == nil && response.GetOtherInstance() == ""
+}

@@ -10,6 +10,8 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
+const maxLargeCommits = 4
+
 // largeCommitSlots bounds the costly log entries of a workspace that are in progress, so that those of others wait for few of them.
 // It is indexed by the first byte of a workspace's ID, which is random.
 type largeCommitSlots [256]*semaphore.Weighted
@@ -17,7 +19,7 @@ type largeCommitSlots [256]*semaphore.Weighted
 func newLargeCommitSlots() *largeCommitSlots {
 	slots := &largeCommitSlots{}
 	for index := range slots {
-		slots[index] = semaphore.NewWeighted(manifest.MaxBatchesInFlight)
+		slots[index] = semaphore.NewWeighted(maxLargeCommits)
 	}
 	return slots
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/id"
-	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -26,7 +25,7 @@ func TestLargeCommitsOfAWorkspaceWaitForEachOther(t *testing.T) {
 			return s.admitCommand(ctx, statetest.NewCommand(&pb.Commit{WorkspaceId: workspace.Bytes(), Payload: payload}))
 		}
 		var finish func()
-		for index := range manifest.MaxBatchesInFlight {
+		for index := range maxLargeCommits {
 			var err error
 			finish, err = admit(id.Workspace{1}, &pb.Payload{Delta: statetest.NewDelta(fmt.Sprint(strings.Repeat("d/", 2000), index, "="))})
 			require.NoError(t, err)

@@ -39,6 +39,9 @@ func (s *service) ReadManifest(ctx context.Context, request *pb.ReadManifestRequ
 	sent := make(chan error, 1)
 	sent <- nil
 	err := s.replica.ReadState(func(view *state.View) error {
+		if request.GetFromGeneration() != 0 {
+			view.UseDeltaCache(s.deltaCache)
+		}
 		return view.ReadManifest(request, func(page *pb.ManifestPage) (err error) {
 			select {
 			case err = <-sent:

@@ -45,7 +45,7 @@ func (s *service) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		_, _ = s.appendOwnCommand(ctx, tick) // The member may have joined since the last one. If the log takes no entry, the removal fails too.
 	}
 	progress, err := s.members.RemoveMember(ctx, request)
-	if err == nil && progress.GetWaitingFor() == "" && request.GetName() != "" && s.replica.isActive(format.StateVersion2) {
+	if err == nil && progress.GetWaitingFor() == "" && request.GetName() != "" {
 		err = s.enforceRevocations(ctx, tick)
 	}
 	return progress, err
@@ -98,7 +98,7 @@ func (s *service) querySupportedVersion(ctx context.Context, member *pb.Member) 
 		return 0, apierror.New(apierror.InvalidArgument, "the node at %q is %q in zone %q, expected %q in zone %q",
 			member.GetAddress(), node.GetName(), node.GetZone(), member.GetName(), member.GetZone())
 	}
-	return max(node.GetSupportedFormatVersion(), format.StateVersion1), nil
+	return node.GetSupportedFormatVersion(), nil
 }
 
 func (g raftGroup) AddMember(ctx context.Context, member *pb.Member) error {
@@ -110,11 +110,32 @@ func (g raftGroup) PromoteMember(ctx context.Context, nodeID uint64) error {
 }
 
 func (g raftGroup) MarkLeaving(ctx context.Context, nodeID uint64) error {
-	return g.classifyError(g.Node.MarkLeaving(ctx, nodeID))
+	return g.proposeRemoval(ctx, pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_MARK_LEAVING, nodeID)
 }
 
 func (g raftGroup) RemoveMember(ctx context.Context, nodeID uint64) error {
-	return g.classifyError(g.Node.RemoveMember(ctx, nodeID))
+	return g.proposeRemoval(ctx, pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_REMOVE, nodeID)
+}
+
+// proposeRemoval exempts a member that is down from the zone rule.
+func (g raftGroup) proposeRemoval(ctx context.Context, kind pb.MembershipChangeKind, nodeID uint64) error {
+	change := &pb.MembershipChange{Kind: kind, Member: &pb.Member{Id: nodeID}}
+	err := g.ProposeChange(ctx, change)
+	member := redundancy.FindMember(g.GetMembership(), nodeID)
+	if errors.Is(err, consensus.ErrInvalidMembership) && member != nil && g.getGlobal().GetFormatVersion() >= format.StateVersion4 {
+		if change.IsMemberDown = apierror.HasCode(g.CheckRunning(ctx, member), apierror.Unavailable); change.IsMemberDown {
+			err = g.ProposeChange(ctx, change)
+		}
+	}
+	return g.classifyError(err)
+}
+
+func (g raftGroup) CancelRemoval(ctx context.Context, nodeID uint64) error {
+	if g.getGlobal().GetFormatVersion() < format.StateVersion4 {
+		return apierror.New(apierror.Unavailable, "a new member or format version %d, because every member is leaving", format.StateVersion4)
+	}
+	change := &pb.MembershipChange{Kind: pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_CANCEL_REMOVAL, Member: &pb.Member{Id: nodeID}}
+	return g.classifyError(g.ProposeChange(ctx, change))
 }
 
 // classifyError makes an unknown outcome retryable, because every change is idempotent.

@@ -13,6 +13,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/platform/metrics"
+	"github.com/quillfern/snapws/internal/platform/tracing"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -27,9 +28,6 @@ var (
 	overloadCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "snapws_storage_overloads_total", Help: "Storage RPCs refused by admission control.",
 	})
-	waitingMountCount = metrics.Factory.NewGauge(prometheus.GaugeOpts{
-		Name: "snapws_storage_waiting_mounts", Help: "Mounts that wait for admission by the leader.",
-	})
 	diskFreeBytes = metrics.Factory.NewGauge(prometheus.GaugeOpts{
 		Name: "snapws_storage_disk_free_bytes", Help: "Free space on the data directory's filesystem.",
 	})
@@ -40,19 +38,27 @@ func measureRequests(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		start := time.Now()
 		response, err := next(ctx, request)
-		method, duration, level := path.Base(request.Spec().Procedure), time.Since(start), slog.LevelDebug
-		if poll, isPoll := request.Any().(*pb.GetNodeStatusRequest); isPoll && poll.GetKnownLeaderId() != 0 {
-			method = "LongPollLeader" // Its duration is no latency.
-		} else if poll.GetKnownMembershipIndex() != 0 {
-			method = "LongPollMembership"
-		}
-		requestDuration.WithLabelValues(method).Observe(duration.Seconds())
-		if apierror.HasCode(err, apierror.Internal) || apierror.HasCode(err, apierror.NoSpace) {
-			level = slog.LevelWarn
-		}
-		slog.Log(ctx, level, "request ended", "method", method, "request_id", request.Header().Get(transport.RequestIDHeader),
-			"sender", transport.GetPeer(ctx).Name, "duration", duration, "error", err)
+		recordRequest(ctx, request.Spec().Procedure, request.Header().Get(transport.RequestIDHeader), request.Any(), time.Since(start), err)
 		return response, err
+	}
+}
+
+func recordRequest(ctx context.Context, procedure, requestID string, request any, duration time.Duration, err error) {
+	method, level := path.Base(procedure), slog.LevelDebug
+	if poll, isPoll := request.(*pb.GetNodeStatusRequest); isPoll && poll.GetKnownLeaderId() != 0 {
+		method = "LongPollLeader" // Its duration is no latency.
+	} else if poll.GetKnownMembershipIndex() != 0 {
+		method = "LongPollMembership"
+	}
+	requestDuration.WithLabelValues(method).Observe(duration.Seconds())
+	if apierror.HasCode(err, apierror.Internal) || apierror.HasCode(err, apierror.NoSpace) {
+		level = slog.LevelWarn
+	}
+	if err != nil {
+		tracing.RecordResult(ctx, string(apierror.From(err).Code))
+	}
+	if slog.Default().Enabled(ctx, level) {
+		slog.Log(ctx, level, "request ended", "method", method, "request_id", requestID, "sender", transport.GetPeer(ctx).Name, "duration", duration, "error", err)
 	}
 }
 

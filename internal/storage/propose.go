@@ -1,19 +1,24 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/internal/storage/consensus"
 	consensusreplica "github.com/quillfern/snapws/internal/storage/consensus/replica"
+	"github.com/quillfern/snapws/internal/storage/reservation"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -21,8 +26,10 @@ import (
 const (
 	// firstInternalOperation is the lowest field number of the operations that only storage nodes propose.
 	firstInternalOperation = 100
+	// A log entry with minCompressedChanges is compressed, because the leader's link carries it once for each follower. Its paths repeat.
+	minCompressedChanges = 64
 	// The bounds of the difference that accompanies the result of OpenMount.
-	maxCatchUpChanges     = 2048
+	maxCatchUpChanges     = 4096
 	maxCatchUpInlineBytes = 1 << 20
 )
 
@@ -62,29 +69,29 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 		}
 	}
 	finish, err := s.admitCommand(ctx, command)
-	if err != nil {
-		return nil, err
-	}
-	finishGuard, err := s.guardVersion1(ctx, command)
-	if err != nil {
-		finish()
+	if errors.Is(err, reservation.ErrRevoked) {
+		finish, command.Rejection = func() {}, cmp.Or(command.Rejection, apierror.ToProto(err))
+	} else if err != nil {
 		return nil, err
 	}
 	// A sender that gives up does not take its entry out of the log, so its locks are held until the entry is applied.
 	result, err := s.appendCommand(context.WithoutCancel(ctx), command)
-	finishGuard()
+	var catchUp *pb.ManifestPage
+	if err == nil && command.GetOpenMount() != nil && result.GetError() == nil && ctx.Err() == nil {
+		catchUp = s.readCatchUp(request, result) // It is most of a mount's cost, so admission covers it.
+	}
 	finish()
 	if err != nil {
 		return nil, err
+	}
+	if command.GetCommit() != nil {
+		_ = failpoint.Inject(context.WithoutCancel(ctx), "storage.commit-applied", command.GetRequestId()) // An applied command cannot fail.
 	}
 	countResult(string(operation.Name()), result)
 	s.contention.addConflicts(command.GetCommit().GetWorkspaceId(), result.GetError().GetConflicts())
 	configuration, _ := s.replica.GetNewestConfiguration()
 	response := &pb.ProposeResponse{Result: result, MembershipChangeIndex: configuration.GetPosition().GetIndex(), DownMemberIds: s.replica.ListDownMembers()}
-	response.MayHaveLostChunks = s.mayHaveLostChunks()
-	if command.GetOpenMount() != nil && result.GetError() == nil {
-		response.CatchUp = s.readCatchUp(request, result)
-	}
+	response.CatchUp, response.MayHaveLostChunks = catchUp, s.mayHaveLostChunks()
 	return response, nil
 }
 
@@ -96,7 +103,7 @@ func (s *service) checkLeader() error {
 }
 
 func (s *service) newNotLeaderError() error {
-	err := apierror.New(apierror.NotLeader, "%s does not lead; a leader needs a majority of the storage nodes", s.self.Name)
+	err := apierror.New(apierror.NotLeader, "%s does not lead; %s", s.self.Name, cmp.Or(s.describeOutage(), "a leader needs a majority of the storage nodes"))
 	if leaderID := s.replica.Status().LeaderID; leaderID != s.replica.nodeID {
 		err.LeaderID = leaderID
 	}
@@ -129,10 +136,8 @@ func (s *service) checkContent(ctx context.Context, command *pb.Command) error {
 	if s.isDiskFull.Load() {
 		return s.newDiskFullError()
 	}
-	for _, inline := range delta.GetInlineChunks() {
-		if _, _, err := chunk.DecodeVerified(inline.GetHash(), inline.GetData()); err != nil {
-			return apierror.New(apierror.InvalidArgument, "inline chunk: %w", err)
-		}
+	if err := verifyInlineChunks(delta.GetInlineChunks()); err != nil {
+		return apierror.New(apierror.InvalidArgument, "inline chunk: %w", err)
 	}
 	if len(delta.GetPacks()) == 0 && command.GetStageDelta() == nil {
 		return nil
@@ -145,6 +150,19 @@ func (s *service) checkContent(ctx context.Context, command *pb.Command) error {
 		}
 	}
 	return err
+}
+
+var decodeBuffers = sync.Pool{New: func() any { return new([chunk.MaxSize]byte) }}
+
+func verifyInlineChunks(chunks []*pb.InlineChunk) error {
+	buffer := decodeBuffers.Get().(*[chunk.MaxSize]byte)
+	defer decodeBuffers.Put(buffer)
+	for _, inline := range chunks {
+		if _, _, err := chunk.DecodeVerifiedInto(buffer[:], inline.GetHash(), inline.GetData()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *service) checkPackedChunks(ctx context.Context, command *pb.Command) error {
@@ -174,11 +192,19 @@ func (s *service) appendOwnCommand(ctx context.Context, operation *pb.Command) (
 
 // appendCommand stamps a command with the time, and returns its result.
 func (s *service) appendCommand(ctx context.Context, command *pb.Command) (*pb.Result, error) {
-	term := s.replica.Status().Term
-	command.WallTimeNs, command.ElapsedNs = time.Now().UnixNano(), int64(s.clock.takeElapsed(term))
+	if command.GetRaiseFormatVersion() == nil {
+		if err := s.replica.checkOldestVersion(); err != nil {
+			return nil, err
+		}
+	}
+	term, start := s.replica.Status().Term, time.Now()
+	command.WallTimeNs, command.ElapsedNs = start.UnixNano(), int64(s.clock.takeElapsed(term))
 	entry, err := consensusreplica.EncodeCommandEntry(command)
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "encode the command: %w", err)
+	}
+	if len(state.GetDelta(command).GetChanges()) >= minCompressedChanges && s.replica.isActive(format.StateVersion4) {
+		consensusreplica.CompressCommandEntry(entry)
 	}
 	reservationID, idErr := id.FromBytes[id.Reservation](command.GetCommit().GetReservationId())
 	result, err := s.replica.ProposeAndNotify(ctx, entry, func() {
@@ -192,6 +218,7 @@ func (s *service) appendCommand(ctx context.Context, command *pb.Command) (*pb.R
 	switch {
 	case err == nil:
 		s.appliedTerm.Store(term)
+		s.slowLeader.RecordProposal(time.Since(start))
 		s.changes.notify(command, result.(*pb.Result))
 		return result.(*pb.Result), nil
 	case errors.Is(err, consensus.ErrNotLeader):
@@ -213,13 +240,11 @@ func (s *service) readCatchUp(request *pb.ProposeRequest, result *pb.Result) *pb
 	if request.GetCachedGeneration() == 0 || string(request.GetCachedWorkspaceId()) != string(workspaceID) {
 		return nil
 	}
-	// While mounts wait for this node, a follower computes the difference.
-	if !s.mountSlots.TryAcquire(1) {
-		return nil
+	if request.GetCachedGeneration() == result.GetGeneration().GetGeneration() {
+		return &pb.ManifestPage{}
 	}
-	defer s.mountSlots.Release(1)
 	page, _ := queryState(s.replica, func(view *state.View) (*pb.ManifestPage, error) {
-		return view.ReadSmallDifference(&pb.ReadManifestRequest{
+		return view.UseDeltaCache(s.deltaCache).ReadSmallDifference(&pb.ReadManifestRequest{
 			WorkspaceId: workspaceID, FromGeneration: request.GetCachedGeneration(),
 			ToGeneration: result.GetGeneration().GetGeneration(), MaxInlineBytes: maxCatchUpInlineBytes,
 		}, maxCatchUpChanges)

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -9,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/platform/durable"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
@@ -24,23 +27,27 @@ const (
 )
 
 func (s *service) ListUsage(ctx context.Context, request *pb.ListUsageRequest) (*pb.ListUsageResponse, error) {
-	return answerRead(ctx, s.replica, 0, request, (*state.View).ListUsage)
+	return answerListing(ctx, s.replica, request, (*state.View).ListUsage)
 }
 
 func (s *service) PlanPurge(ctx context.Context, request *pb.PurgeRequest) (*pb.PurgePlan, error) {
 	return answerRead(ctx, s.replica, 0, request, (*state.View).PlanPurge)
 }
 
-// ListPurges needs no round of the quorum, and usually no snapshot, because every executor polls it.
-func (s *service) ListPurges(ctx context.Context, request *pb.ListPurgesRequest) (*pb.ListPurgesResponse, error) {
-	if err := s.replica.waitForRead(ctx, max(request.GetAfterIndex(), request.GetFenceIndex(), 1)); err != nil {
-		return nil, err
+// GetPurgeCounter needs no round of the quorum and no snapshot, because every executor polls it.
+func (s *service) GetPurgeCounter(context.Context, *pb.GetPurgeCounterRequest) (*pb.PurgeCounter, error) {
+	if !s.replica.Status().IsRecovered {
+		return nil, apierror.New(apierror.Unavailable, "this node is catching up")
 	}
-	global := s.replica.getGlobal()
-	if global != nil && global.GetPurgeIndex() == request.GetAfterIndex() && global.GetFenceIndex() == request.GetFenceIndex() {
-		return &pb.ListPurgesResponse{LastIndex: request.GetAfterIndex(), FenceIndex: new(global.GetFenceIndex())}, nil
-	}
-	return queryState(s.replica, func(view *state.View) (*pb.ListPurgesResponse, error) { return view.ListPurges(request) })
+	return state.NewPurgeCounter(s.replica.getGlobal()), nil
+}
+
+func (s *service) ListCachePurges(ctx context.Context, request *pb.ListCachePurgesRequest) (*pb.ListCachePurgesResponse, error) {
+	return answerRead(ctx, s.replica, 0, request, (*state.View).ListCachePurges)
+}
+
+func (s *service) CheckGenerations(ctx context.Context, request *pb.CheckGenerationsRequest) (*pb.CheckGenerationsResponse, error) {
+	return answerRead(ctx, s.replica, 0, request, (*state.View).CheckGenerations)
 }
 
 func (s *service) ListContentHolders(ctx context.Context, request *pb.ListContentHoldersRequest) (*pb.PurgeResponse, error) {
@@ -60,7 +67,7 @@ func (s *service) ListContentHolders(ctx context.Context, request *pb.ListConten
 		polls.Go(func() { statuses[index], _ = s.pollMember(ctx, member) }) // A member that does not answer may hold anything.
 	}
 	polls.Wait()
-	response := &pb.PurgeResponse{}
+	response := &pb.PurgeResponse{IsUnknownName: holders.IsUnknownName}
 	addHolders := func(kind string, names ...string) {
 		for _, name := range names {
 			response.Remaining = append(response.Remaining, &pb.ContentHolder{Kind: kind, Name: name})
@@ -68,12 +75,23 @@ func (s *service) ListContentHolders(ctx context.Context, request *pb.ListConten
 	}
 	addHolders("fork", holders.Forks...)
 	addHolders("checkpoint", holders.Checkpoints...)
+	addHolders("unknown_origin", holders.UnknownOrigins...)
 	for index, member := range members {
 		if statuses[index].GetErasedIndex() < holders.StorageIndex {
 			addHolders("storage", member.GetName())
 		}
 	}
 	addHolders("executor", holders.Executors...)
+	var suffix string
+	if cell := format.GetCell(s.replica.GetMembership().GetClusterId()); cell != 0 {
+		suffix = fmt.Sprintf(" in cell %d", cell)
+	}
+	if holders.HasUnknownExecutors {
+		addHolders("unknown_executors", "cluster confirm-executors"+suffix)
+	}
+	if holders.HasLostHistory {
+		addHolders("lost_history", "cluster discard-lost"+suffix)
+	}
 	return response, nil
 }
 
@@ -116,7 +134,10 @@ func (s *service) erasePurges(ctx context.Context, path string) error {
 	if !s.replica.Status().IsRecovered || s.replica.getGlobal().GetPurgeIndex() == s.erasedIndex.Load() {
 		return nil
 	}
-	purges, err := answerRead(ctx, s.replica, 0, &pb.ListPurgesRequest{AfterIndex: s.erasedIndex.Load()}, (*state.View).ListPurges)
+	if err := s.replica.waitForRead(ctx, 0); err != nil {
+		return err
+	}
+	purges, err := queryState(s.replica, func(view *state.View) (*pb.ListPurgesResponse, error) { return view.ListPurges(s.erasedIndex.Load()) })
 	if err != nil {
 		return err
 	}

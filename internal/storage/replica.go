@@ -21,6 +21,8 @@ type replica struct {
 	client *storageclient.Client
 	// cachedGlobal spares each status poll a database snapshot, whose mutex the log's writes need too.
 	cachedGlobal atomic.Pointer[indexedGlobal]
+	// activeVersion is a format version that was active, so that a proposal need not read the state.
+	activeVersion atomic.Uint32
 }
 
 // indexedGlobal is a global record that was read at or after appliedIndex.

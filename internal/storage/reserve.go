@@ -23,15 +23,17 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	if count := max(len(read.GetPaths()), len(request.GetGlobs())); count > state.MaxListLength {
 		return nil, apierror.New(apierror.LimitExceeded, "the reservation has %d paths or globs, and the limit is %d", count, state.MaxListLength)
 	}
-	if err := s.checkLeader(); err != nil {
+	term := s.replica.Status().Term
+	if err := s.checkTerm(term); err != nil {
 		return nil, err
 	}
+	s.reservations.BeginTerm(term)
 	if !request.GetIsRenewal() && !s.reservations.IsHeld(reservationID) {
 		if err := s.waitForRenewals(ctx, read.GetWorkspaceId()); err != nil {
 			return nil, err
 		}
 	}
-	if request.GetKind() == pb.ReservationKind_RESERVATION_KIND_RERUN {
+	if isLongHeld(request) {
 		if err := s.markReserved(ctx, read.GetWorkspaceId(), request.GetIsRenewal() || s.reservations.IsHeld(reservationID)); err != nil {
 			return nil, err
 		}
@@ -48,14 +50,20 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	}
 	var appended *reservation.Append
 	announced := request.GetAppend()
-	if announced != nil && len(paths) > 0 && string(announced.GetPath()) == paths[0] && len(announced.GetData()) <= reservation.MaxAppendBytes {
+	if !request.GetIsRenewal() && announced != nil && len(paths) > 0 &&
+		string(announced.GetPath()) == paths[0] && len(announced.GetData()) <= reservation.MaxAppendBytes {
 		appended = &reservation.Append{Path: paths[0], Data: announced.GetData()}
 	}
 	if err := s.reservations.Reserve(ctx, reservationID, transport.GetPeer(ctx).Name, workspaceID, paths, appended, request.GetKind()); err != nil {
 		return nil, err
+	} else if request.GetIsRenewal() {
+		return &pb.ReadEntriesResponse{}, nil
 	}
-	// The leader has applied every commit that it acknowledged, so it needs no read barrier.
-	// A deposed leader's stale answer only costs the writer another attempt.
+	if err := s.confirmGrant(ctx, reservationID, term, request.GetKind()); err != nil {
+		s.reservations.Withdraw(reservationID)
+		return nil, err
+	}
+	// The leader has applied every commit that it acknowledged.
 	response, err := answerRead(ctx, s.replica, max(read.GetMinIndex(), 1), read, (*state.View).ReadEntries)
 	if err == nil && appended != nil {
 		response.PendingAppends, err = s.reservations.GetPendingAppends(ctx, reservationID, response.GetEntries()[0].GetEntry().GetSize())
@@ -64,6 +72,13 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 		s.reservations.Withdraw(reservationID)
 	}
 	return response, err
+}
+
+// isLongHeld selects the reservations that are costly to lose in a change of leader:
+// a rerun's, and that of a large merge or a restore that has needed a renewal.
+func isLongHeld(request *pb.ReserveRequest) bool {
+	kind := request.GetKind()
+	return kind == pb.ReservationKind_RESERVATION_KIND_RERUN || request.GetIsRenewal() && kind != pb.ReservationKind_RESERVATION_KIND_SHORT_MERGE
 }
 
 func (s *service) ReleaseReservation(_ context.Context, request *pb.ReleaseReservationRequest) (*pb.ReleaseReservationResponse, error) {
@@ -94,6 +109,10 @@ func (s *service) admitCommit(ctx context.Context, commit *pb.Commit) (finish fu
 		} else if len(commit.GetPayload().GetStageId()) > 0 {
 			return s.reservations.AdmitStage(ctx, workspaceID)
 		}
+	}
+	if s.isReservationHeld(commit.GetHeldReservationId()) {
+		// A slow executor's merge locks its paths only now, and would wait for its own run.
+		return s.reservations.AdmitCommit(ctx, reservationID, workspaceID, nil, func() bool { return false })
 	}
 	var paths []string
 	var bases []uint64

@@ -13,7 +13,6 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/cluster/transport"
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
@@ -77,6 +76,8 @@ func (s *service) refuseRevoked(next http.Handler) http.Handler {
 		switch peer := transport.GetPeer(request.Context()); {
 		case isRemoval && !transport.IsRelayed(request):
 			next.ServeHTTP(writer, request)
+		case transport.IsRelayed(request) && denylist.Check(peer) != nil: // Its sender would take permission_denied for its own.
+			transport.WriteError(writer, request, apierror.New(apierror.Unavailable, "the relay %q was removed from the cluster", peer.Name))
 		case peer.Role == identity.Storage && denylist.Check(peer) != nil:
 			formerMembers.ServeHTTP(writer, request)
 		default:
@@ -90,9 +91,6 @@ func (s *service) Revoke(ctx context.Context, request *pb.RevokeIdentity) (*pb.R
 		return nil, err
 	}
 	if err := s.checkLeader(); err != nil {
-		return nil, err
-	}
-	if err := s.replica.client.RequireVersion(ctx, format.StateVersion2, "revoking an identity"); err != nil {
 		return nil, err
 	}
 	if err := s.enforceRevocations(ctx, &pb.Command{Operation: &pb.Command_RevokeIdentity{RevokeIdentity: request}}); err != nil {

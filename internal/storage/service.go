@@ -11,15 +11,19 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/quillfern/snapws/internal/cluster/cellclient"
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/redundancy"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
+	"github.com/quillfern/snapws/internal/storage/admission"
 	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/membership"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/reservation"
+	"github.com/quillfern/snapws/internal/storage/slowleader"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/internal/storage/verify"
 	"github.com/quillfern/snapws/proto/pb"
@@ -27,9 +31,11 @@ import (
 
 // service implements StorageService. This file has its reads.
 type service struct {
-	config       Config
-	self         *identity.Identity
-	replica      *replica
+	config  Config
+	self    *identity.Identity
+	replica *replica
+	// cells is nil outside of cell 0.
+	cells        *cellclient.Set
 	packs        *packstore.Store
 	verifier     *verify.Verifier
 	members      *membership.Controller
@@ -50,25 +56,28 @@ type service struct {
 	manifestStreamSlots *streamSlots
 	manifestScanSlots   *semaphore.Weighted
 	manifestParts       *partCache
-	// mountSlots bounds the OpenMount commands in progress, and mountQueueSlots those that wait.
-	mountSlots, mountQueueSlots *semaphore.Weighted
-	largeCommitSlots            *largeCommitSlots
-	version1Locks               *version1Locks
-	isDiskFull                  atomic.Bool
+	requestBudget       *semaphore.Weighted
+	deltaCache          *state.DeltaCache
+	admission           *admission.Controller
+	largeCommitSlots    *largeCommitSlots
+	isDiskFull          atomic.Bool
 	// erasedIndex is the finish_index up to which this node has erased every purge.
 	erasedIndex atomic.Uint64
 	// hasPolledVersions delays a leader's readiness, so that a new cluster is ready only at the newest format version.
 	hasPolledVersions atomic.Bool
 	httpClient        *http.Client
+	// unpacedClient is httpClient without the link pacer, for measurements of the link.
+	unpacedClient *http.Client
+	slowLeader    *slowleader.Monitor
 }
 
 func newService(config Config, self *identity.Identity, local *replica, packs *packstore.Store, httpClient *http.Client) *service {
 	return &service{
-		config: config, self: self, httpClient: httpClient, replica: local, packs: packs,
+		config: config, self: self, httpClient: httpClient, replica: local, packs: packs, slowLeader: slowleader.NewMonitor(),
 		reservations: reservation.NewQueue(), contention: newContentionTable(), instances: newInstanceTable(), manifestParts: newPartCache(),
 		manifestStreamSlots: newStreamSlots(maxManifestStreams), manifestScanSlots: semaphore.NewWeighted(maxManifestScans),
-		mountSlots: semaphore.NewWeighted(maxOpeningMounts), mountQueueSlots: semaphore.NewWeighted(maxWaitingMounts), largeCommitSlots: newLargeCommitSlots(),
-		version1Locks: newVersion1Locks(),
+		requestBudget: semaphore.NewWeighted(requestBudgetBytes), deltaCache: state.NewDeltaCache(),
+		admission: admission.NewController(), largeCommitSlots: newLargeCommitSlots(),
 	}
 }
 
@@ -85,10 +94,14 @@ func (s *service) GetWorkspace(ctx context.Context, request *pb.GetWorkspaceRequ
 	return answerRead(ctx, s.replica, request.GetMinIndex(), request, (*state.View).GetWorkspace)
 }
 
+func (s *service) ListQuotas(ctx context.Context, request *pb.ListQuotasRequest) (*pb.ListQuotasResponse, error) {
+	return answerListing(ctx, s.replica, request, (*state.View).ListQuotas)
+}
+
 func (s *service) ListWorkspaces(ctx context.Context, request *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error) {
-	return answerRead(ctx, s.replica, 0, request, func(view *state.View, request *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error) {
+	return answerListing(ctx, s.replica, request, func(view *state.View, request *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error) {
 		if request.GetDeleted() {
-			return view.ListDeletedWorkspaces(request.GetAfterId(), time.Now())
+			return view.ListDeletedWorkspaces(request.GetPrefix(), request.GetAfterId(), time.Now())
 		}
 		return view.ListWorkspaces(request)
 	})
@@ -114,10 +127,12 @@ func (s *service) ReadEntries(ctx context.Context, request *pb.ReadEntriesReques
 }
 
 func (s *service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.VerifyResponse, error) {
+	failpoint.Reach("storage.verify")
 	return s.verifier.Verify(ctx, request)
 }
 
 func (s *service) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
+	isSoleInstance := s.isSoleInstance(ctx, request.GetInstance())
 	if request.GetIsLinearizable() {
 		if err := s.replica.waitForRead(ctx, 0); err != nil {
 			return nil, err
@@ -127,7 +142,7 @@ func (s *service) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRe
 		defer cancel()
 		_ = s.replica.WaitForOtherLeader(ctx, leaderID) // An unchanged status is an answer too.
 	} else if index := request.GetKnownMembershipIndex(); index != 0 && s.replica.Status().LeaderID != 0 {
-		if s.replica.getGlobal().GetFenceIndex() == request.GetKnownFenceIndex() {
+		if s.replica.getGlobal().GetFenceIndex() == request.GetKnownFenceIndex() && (isSoleInstance || request.GetInstance() == "") {
 			ctx, cancel := context.WithTimeout(ctx, storageclient.MembershipPollPeriod)
 			defer cancel()
 			_ = s.replica.WaitForConfiguration(ctx, index) // So is an unchanged membership.
@@ -150,10 +165,14 @@ func (s *service) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRe
 	global := s.replica.getGlobal()
 	response := &pb.GetNodeStatusResponse{
 		Node: node, Membership: configuration.GetMembership(), MembershipIndex: membershipIndex, LeaderId: status.LeaderID, Term: status.Term,
-		TimeNs: time.Now().UnixNano(),
-		Clock:  global.GetClock(), FormatVersion: global.GetFormatVersion(), Settings: s.getSettings(), Padding: request.GetPadding(),
+		TimeNs: time.Now().UnixNano(), OtherCells: s.listOtherCells(),
+		Clock: global.GetClock(), FormatVersion: global.GetFormatVersion(), Settings: s.getSettings(), Padding: request.GetPadding(),
 		ErasedIndex: s.erasedIndex.Load(), HasFreeSpace: status.IsRecovered && !s.isDiskFull.Load(), FenceIndex: global.GetFenceIndex(),
-		MayHaveLostChunks: s.mayHaveLostChunks(),
+		MayHaveLostChunks: s.mayHaveLostChunks(), ClusterEpoch: global.GetClusterEpoch(),
+		DemotedMemberId: configuration.GetDemotedId(), DownMemberIds: s.replica.ListDownMembers(), OutageCause: s.describeOutage(),
+	}
+	if response.IsSoleInstance = isSoleInstance; request.GetKnownMembershipIndex() != 0 && status.IsRecovered {
+		response.PurgeCounter = state.NewPurgeCounter(global)
 	}
 	if revocations := s.revocations.Load(); revocations != nil {
 		if response.RevocationIndex = revocations.index; request.KnownRevocationIndex != nil && request.GetKnownRevocationIndex() < revocations.index {
@@ -180,6 +199,9 @@ func (s *service) checkCaughtUp() error {
 }
 
 func (s *service) checkReady() error {
+	if cause := s.describeOutage(); cause != "" {
+		return errors.New(cause)
+	}
 	switch status, err := s.replica.Status(), cmp.Or(s.self.Check(), s.checkCaughtUp()); {
 	case err != nil:
 		return err
@@ -188,5 +210,5 @@ func (s *service) checkReady() error {
 	case status.IsLeader && !s.hasPolledVersions.Load():
 		return errors.New("the members' format versions are being polled")
 	}
-	return nil
+	return s.replica.checkOldestVersion()
 }

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/format"
-	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -19,10 +18,8 @@ func (s *service) getSettings() *pb.MemberSettings {
 
 // proposeTick reports whether more is due. The next tick makes up for a lost one.
 func (s *service) proposeTick(ctx context.Context, others []*pb.MemberSettings) bool {
-	tick, err := queryState(s.replica, func(view *state.View) (*pb.Tick, error) { return view.NewTick(s.getSettings(), others) })
-	if err != nil {
-		return false
-	}
+	own := s.getSettings()
+	tick := &pb.Tick{RetentionNs: own.GetRetentionNs(), LeaseTtlNs: own.GetLeaseTtlNs(), MemberSettings: append(others, own)}
 	result, _ := s.appendOwnCommand(ctx, &pb.Command{Operation: &pb.Command_Tick{Tick: tick}})
 	return result.GetInProgress()
 }
@@ -35,7 +32,7 @@ func (s *service) runSettingsPoll(ctx context.Context) error {
 			return nil
 		case <-time.After(delay):
 		}
-		if delay = leadershipCheckInterval; !s.replica.Status().IsLeader || s.replica.getGlobal().GetFormatVersion() < format.StateVersion2 {
+		if delay = leadershipCheckInterval; !s.replica.Status().IsLeader || !s.replica.isActive(format.OldestStateVersion) {
 			continue
 		}
 		var polls sync.WaitGroup

@@ -17,11 +17,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/cellclient"
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/packclient"
-	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/platform/durable"
+	"github.com/quillfern/snapws/internal/platform/memorylimit"
 	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/linkpacer"
@@ -50,9 +51,18 @@ type Config struct {
 	Retention time.Duration
 	// LeaseTTL is how long a silent executor keeps its pins. The leader's value applies.
 	LeaseTTL time.Duration
+	// MaxStaleDisks is that of consensus.Config. It is off by default, because each stale disk beyond it can lose acknowledged commits.
+	// Set it where no disk is ever restored from a copy: service then resumes after a power loss that destroys a node. See journal/stale-disks.md.
+	MaxStaleDisks *uint32
 	// Packs holds the pack store's optional settings. Run sets its other fields.
 	Packs packstore.Config
 }
+
+// The block cache of the state takes a share of the node's memory, and the record cache of apply a share of that again. See journal/state-size.md.
+const (
+	stateCacheDivisor, recordCacheDivisor  = 16, 16
+	minStateCacheBytes, maxStateCacheBytes = 224 << 20, 1 << 30
+)
 
 // Run runs a storage node until ctx ends or its disk fails.
 func Run(ctx context.Context, config Config) error {
@@ -64,11 +74,13 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	pacer := linkpacer.New()
-	httpClient := pacer.WrapClient(transport.NewClient(self, identity.Storage))
-	client, err := storageclient.New(self, httpClient)
+	unpacedClient := transport.NewClient(self, identity.Storage)
+	httpClient := pacer.WrapClient(unpacedClient)
+	cells, err := cellclient.Open(self, httpClient, cellclient.Options{CellDirectory: self.Directory})
 	if err != nil {
 		return err
 	}
+	client := cells.GetHome().Storage
 	members := client.GetMembership().GetMembers()
 	index := slices.IndexFunc(members, func(member *pb.Member) bool { return member.GetName() == self.Name })
 	if index < 0 || self.Role != identity.Storage {
@@ -87,10 +99,12 @@ func Run(ctx context.Context, config Config) error {
 	local := &replica{nodeID: members[index].GetId(), client: client}
 	config.Packs.Directory = filepath.Join(config.DataDirectory, packstore.DirectoryName)
 	shardFiles, _ := os.ReadDir(config.Packs.Directory) // packstore.Open creates a missing directory, and reports any other error.
+	cacheBytes := memorylimit.GetCacheBudget(stateCacheDivisor, minStateCacheBytes, maxStateCacheBytes)
 	// Open locks the data directory, so it comes before anything else writes there.
 	local.Node, err = consensus.Open(ctx, consensus.Config{
 		NodeID: local.nodeID, DataDirectory: config.DataDirectory, IdentityDirectory: config.IdentityDirectory, HasPacks: len(shardFiles) > 0,
-		InitialMembership: client.GetMembership(), StateMachine: state.NewMachine(), NormalizeValue: state.NormalizeValue, Client: httpClient,
+		InitialMembership: client.GetMembership(), Client: httpClient, MaxStaleDisks: config.MaxStaleDisks, CacheBytes: cacheBytes,
+		StateMachine: state.NewMachineWithCache(int(cacheBytes / recordCacheDivisor)), NormalizeValue: state.NormalizeValue, IsShortLived: state.IsShortLived,
 	})
 	if err != nil {
 		return fmt.Errorf("open the log in %q: %w", config.DataDirectory, err)
@@ -117,24 +131,28 @@ func Run(ctx context.Context, config Config) error {
 		return errors.Join(err, group.Wait())
 	}
 	api := newService(config, self, local, packs, httpClient)
+	if cells.GetHome().Index == 0 {
+		api.cells = cells
+	}
 	api.verifier, api.members = verify.New(local, packs, packClient), membership.New(raftGroup{local, api}, packs)
-	api.collector = gc.New(local.nodeID, local, packClient, packs)
+	api.collector, api.unpacedClient = gc.New(local.nodeID, local, packClient, packs), unpacedClient
 
-	mux := http.NewServeMux()
+	mux, holders := http.NewServeMux(), tracker.New()
 	path, handler := pbconnect.NewStorageServiceHandler(api, apierror.WithInterceptor(), transport.WithRequestChecks(),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(measureRequests)), connect.WithReadMaxBytes(consensus.MaxCommandBytes))
-	mux.Handle(path, limitRequestBytes(withResponseController(handler)))
+	mux.Handle(path, api.refuseSingleCellBuilds(api.limitRequestBytes(withResponseController(handler))))
+	mux.Handle(transport.StreamPath, transport.RequireRole(identity.Executor, api.newStreamHandler(holders)))
 	mux.Handle(transport.RelayPattern, transport.NewRelay(httpClient, api.findRelayTarget))
 	mux.Handle("/consensus/", transport.RequireRole(identity.Storage, api.refuseOlderBuilds(local.Handler())))
 	path, handler = pbconnect.NewBackupServiceHandler(backupService{local, packs}, apierror.WithInterceptor())
 	mux.Handle(path, transport.RequireRole(identity.Storage, handler))
-	mux.Handle(tracker.New().Handler())
+	mux.Handle(holders.Handler())
 	mux.Handle("/", packs.Handler())
 
 	group.Go(func() error { return packs.Run(ctx) })
 	group.Go(func() error { return api.members.Run(ctx) })
 	group.Go(func() error { return api.collector.Run(ctx) })
-	group.Go(func() error { return client.Run(ctx) })
+	group.Go(func() error { return api.runCells(ctx) })
 	group.Go(func() error { return api.runLeaderTasks(ctx) })
 	group.Go(func() error { return api.runVersionGate(ctx) })
 	group.Go(func() error { return api.runSettingsPoll(ctx) })
@@ -144,8 +162,9 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return api.watchRevocations(ctx) })
 	group.Go(func() error { return api.monitorDisk(ctx) })
 	group.Go(func() error { return api.monitorHandshakes(ctx) })
+	group.Go(func() error { return api.slowLeader.Run(ctx, capacityGroup{api}) })
 	group.Go(func() error {
-		return transport.Serve(ctx, listener, self, api.refuseRevoked(transport.AcceptRelayed(pacer.WrapHandler(mux))))
+		return transport.Serve(ctx, listener, self, api.refuseRevoked(transport.RequireCell(cells.GetHome().Index, transport.AcceptRelayed(pacer.WrapHandler(mux)))))
 	})
 	group.Go(func() error { return pacer.Run(ctx) })
 	group.Go(func() error { return transport.ServeMetrics(ctx, config.Metrics, api.checkReady) })

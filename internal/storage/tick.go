@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/quillfern/snapws/internal/format"
 )
 
 const (
@@ -48,8 +50,10 @@ func (s *service) runLeaderTasks(ctx context.Context) error {
 		status := s.replica.Status()
 		if !status.IsLeader || !status.IsRecovered { // A leader that is catching up accepts no renewal.
 			s.reservations.Clear()
+		} else {
+			s.reservations.BeginTerm(status.Term)
 		}
-		if !status.IsLeader {
+		if !status.IsLeader || !s.replica.isActive(format.OldestStateVersion) {
 			continue
 		}
 		for isDue := time.Since(lastTick) >= tickInterval; isDue; {

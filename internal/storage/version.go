@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -34,6 +36,7 @@ func (s *service) runVersionGate(ctx context.Context) error {
 		}
 	}
 	s.hasPolledVersions.Store(true)
+	s.replica.EnableDemotion(ctx, min(demotionTimeout, cmp.Or(s.config.Packs.DownTimeout, demotionTimeout))) // It needs version 4.
 	return nil
 }
 
@@ -41,11 +44,16 @@ func (s *service) raiseFormatVersion(ctx context.Context) error {
 	raise := &pb.RaiseFormatVersion{DigestKey: manifest.NewDigestKey()[:]}
 	members := s.replica.GetMembership().GetMembers()
 	supportedVersions := make([]format.StateVersion, len(members))
+	isRecovered, global := s.replica.Status().IsRecovered, s.replica.getGlobal()
+	isNewLog := isRecovered && global != nil && global.GetIndex() == 0
 	var polls errgroup.Group
 	for index, member := range members {
 		raise.PolledMemberIds = append(raise.PolledMemberIds, member.GetId())
 		polls.Go(func() (err error) {
 			supportedVersions[index], err = s.querySupportedVersion(ctx, member)
+			if err != nil && isNewLog { // A new cluster does not wait for a founding member that has stopped.
+				supportedVersions[index], err = format.NewestStateVersion, nil
+			}
 			return err
 		})
 	}
@@ -53,7 +61,7 @@ func (s *service) raiseFormatVersion(ctx context.Context) error {
 		return err
 	}
 	raise.Version = slices.Min(append(supportedVersions, format.NewestStateVersion))
-	if raise.Version == format.StateVersion1 || s.replica.isActive(raise.Version) {
+	if raise.Version < format.OldestStateVersion || s.replica.isActive(raise.Version) {
 		return fmt.Errorf("a member supports only format version %d", raise.GetVersion())
 	}
 	result, err := s.appendOwnCommand(ctx, &pb.Command{Operation: &pb.Command_RaiseFormatVersion{RaiseFormatVersion: raise}})
@@ -63,13 +71,26 @@ func (s *service) raiseFormatVersion(ctx context.Context) error {
 		return fmt.Errorf("the log refused format version %d: %s", raise.GetVersion(), result.GetError().GetMessage())
 	}
 	slog.Info("every storage node supports the new format version, which is now active", "version", raise.GetVersion())
-	// A build of version 1 applies the raise as an unknown command and goes on, but stops at a state check.
-	return s.replica.ProposeStateCheck(ctx)
+	return nil
 }
 
 // isActive reports whether this node has applied the entry that activates version.
 func (r *replica) isActive(version format.StateVersion) bool {
-	return r.getGlobal().GetFormatVersion() >= version
+	if r.activeVersion.Load() >= version {
+		return true
+	}
+	active := r.getGlobal().GetFormatVersion()
+	r.activeVersion.Store(active)
+	return active >= version
+}
+
+// checkOldestVersion fails until the state has a version whose commands this build can apply.
+func (r *replica) checkOldestVersion() error {
+	if r.isActive(format.OldestStateVersion) {
+		return nil
+	}
+	return apierror.New(apierror.Unavailable, "the state is below format version %d, and migrates once every storage node runs release %s or later",
+		format.OldestStateVersion, format.IntermediateRelease)
 }
 
 // refuseOlderBuilds keeps a member that was downgraded from recovering (I8), so it never votes or answers by outdated rules.

@@ -280,7 +280,9 @@ type BackupRecord struct {
 	// The object of a pack that is not in lost_packs lacks only chunks that no file has.
 	SalvagedPacks map[string]*SalvagedPack `protobuf:"bytes,9,rep,name=salvaged_packs,json=salvagedPacks,proto3" json:"salvaged_packs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The BLAKE3 hash of the stored JSON with 64 zeros in place of this value. The first release wrote none.
-	Checksum      string `protobuf:"bytes,10,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum string `protobuf:"bytes,10,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// In a backup of cell 0, the number of cells to which its state assigns namespaces. It is 0 before format version 4.
+	CellCount     uint32 `protobuf:"varint,11,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +385,13 @@ func (x *BackupRecord) GetChecksum() string {
 		return x.Checksum
 	}
 	return ""
+}
+
+func (x *BackupRecord) GetCellCount() uint32 {
+	if x != nil {
+		return x.CellCount
+	}
+	return 0
 }
 
 type SalvagedPack struct {
@@ -516,7 +525,7 @@ const file_backup_proto_rawDesc = "" +
 	"\tStatePage\x12'\n" +
 	"\x04rows\x18\x01 \x03(\v2\x13.snapws.v1.StateRowR\x04rows\x12\x1f\n" +
 	"\vbackup_name\x18\x02 \x01(\tR\n" +
-	"backupName\"\xaf\x04\n" +
+	"backupName\"\xce\x04\n" +
 	"\fBackupRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -530,7 +539,9 @@ const file_backup_proto_rawDesc = "" +
 	"lost_packs\x18\b \x03(\tR\tlostPacks\x12Q\n" +
 	"\x0esalvaged_packs\x18\t \x03(\v2*.snapws.v1.BackupRecord.SalvagedPacksEntryR\rsalvagedPacks\x12\x1a\n" +
 	"\bchecksum\x18\n" +
-	" \x01(\tR\bchecksum\x1aO\n" +
+	" \x01(\tR\bchecksum\x12\x1d\n" +
+	"\n" +
+	"cell_count\x18\v \x01(\rR\tcellCount\x1aO\n" +
 	"\n" +
 	"PagesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +

@@ -94,7 +94,9 @@ type CheckpointInfo struct {
 	MountId   string `protobuf:"bytes,5,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
 	CreatedNs int64  `protobuf:"varint,6,opt,name=created_ns,json=createdNs,proto3" json:"created_ns,omitempty"`
 	// An estimate: the log clock decides.
-	ExpiresNs     int64 `protobuf:"varint,7,opt,name=expires_ns,json=expiresNs,proto3" json:"expires_ns,omitempty"`
+	ExpiresNs int64 `protobuf:"varint,7,opt,name=expires_ns,json=expiresNs,proto3" json:"expires_ns,omitempty"`
+	// Since version 4. Its merge deletes it.
+	IsProposal    bool `protobuf:"varint,8,opt,name=is_proposal,json=isProposal,proto3" json:"is_proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +178,13 @@ func (x *CheckpointInfo) GetExpiresNs() int64 {
 		return x.ExpiresNs
 	}
 	return 0
+}
+
+func (x *CheckpointInfo) GetIsProposal() bool {
+	if x != nil {
+		return x.IsProposal
+	}
+	return false
 }
 
 type CheckpointRecord struct {
@@ -262,9 +271,11 @@ type DeleteCheckpoint struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CheckpointId []byte                 `protobuf:"bytes,1,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
 	// If set, the checkpoint's CheckpointInfo.mount_id must equal it.
-	MountId       string `protobuf:"bytes,2,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MountId string `protobuf:"bytes,2,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
+	// Since version 4. A checkpoint of a workspace whose name does not start with it is not_found.
+	WorkspacePrefix string `protobuf:"bytes,3,opt,name=workspace_prefix,json=workspacePrefix,proto3" json:"workspace_prefix,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeleteCheckpoint) Reset() {
@@ -307,6 +318,13 @@ func (x *DeleteCheckpoint) GetCheckpointId() []byte {
 func (x *DeleteCheckpoint) GetMountId() string {
 	if x != nil {
 		return x.MountId
+	}
+	return ""
+}
+
+func (x *DeleteCheckpoint) GetWorkspacePrefix() string {
+	if x != nil {
+		return x.WorkspacePrefix
 	}
 	return ""
 }
@@ -482,7 +500,7 @@ type FindCommittedChangesRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	WorkspaceId []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
 	Changes     []*CheckpointedChange  `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
-	// If set, the response has this mount's change_set_count.
+	// If set, the response has this mount's change_set_count. With mount_id, the mount's commits after later rebases count too.
 	PublicMountId string `protobuf:"bytes,3,opt,name=public_mount_id,json=publicMountId,proto3" json:"public_mount_id,omitempty"`
 	// If set, the commits of this mount after last_generation take the place of every change set.
 	MountId        []byte `protobuf:"bytes,4,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
@@ -619,6 +637,129 @@ func (x *FindCommittedChangesResponse) GetHasLaterCommit() bool {
 	return false
 }
 
+type CheckCopyGroupsRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId  []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	CopyGroupIds [][]byte               `protobuf:"bytes,2,rep,name=copy_group_ids,json=copyGroupIds,proto3" json:"copy_group_ids,omitempty"`
+	// As in Commit.
+	CopyEpoch     uint64 `protobuf:"varint,3,opt,name=copy_epoch,json=copyEpoch,proto3" json:"copy_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckCopyGroupsRequest) Reset() {
+	*x = CheckCopyGroupsRequest{}
+	mi := &file_checkpoint_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckCopyGroupsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckCopyGroupsRequest) ProtoMessage() {}
+
+func (x *CheckCopyGroupsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_checkpoint_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckCopyGroupsRequest.ProtoReflect.Descriptor instead.
+func (*CheckCopyGroupsRequest) Descriptor() ([]byte, []int) {
+	return file_checkpoint_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CheckCopyGroupsRequest) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *CheckCopyGroupsRequest) GetCopyGroupIds() [][]byte {
+	if x != nil {
+		return x.CopyGroupIds
+	}
+	return nil
+}
+
+func (x *CheckCopyGroupsRequest) GetCopyEpoch() uint64 {
+	if x != nil {
+		return x.CopyEpoch
+	}
+	return 0
+}
+
+type CheckCopyGroupsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The groups that have committed a generation after copy_epoch.
+	SupersededIds [][]byte `protobuf:"bytes,1,rep,name=superseded_ids,json=supersededIds,proto3" json:"superseded_ids,omitempty"`
+	// Collection may have removed the record of such a commit.
+	IsHistoryCollected bool   `protobuf:"varint,2,opt,name=is_history_collected,json=isHistoryCollected,proto3" json:"is_history_collected,omitempty"`
+	HeadGeneration     uint64 `protobuf:"varint,3,opt,name=head_generation,json=headGeneration,proto3" json:"head_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CheckCopyGroupsResponse) Reset() {
+	*x = CheckCopyGroupsResponse{}
+	mi := &file_checkpoint_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckCopyGroupsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckCopyGroupsResponse) ProtoMessage() {}
+
+func (x *CheckCopyGroupsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_checkpoint_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckCopyGroupsResponse.ProtoReflect.Descriptor instead.
+func (*CheckCopyGroupsResponse) Descriptor() ([]byte, []int) {
+	return file_checkpoint_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CheckCopyGroupsResponse) GetSupersededIds() [][]byte {
+	if x != nil {
+		return x.SupersededIds
+	}
+	return nil
+}
+
+func (x *CheckCopyGroupsResponse) GetIsHistoryCollected() bool {
+	if x != nil {
+		return x.IsHistoryCollected
+	}
+	return false
+}
+
+func (x *CheckCopyGroupsResponse) GetHeadGeneration() uint64 {
+	if x != nil {
+		return x.HeadGeneration
+	}
+	return 0
+}
+
 var File_checkpoint_proto protoreflect.FileDescriptor
 
 const file_checkpoint_proto_rawDesc = "" +
@@ -627,7 +768,7 @@ const file_checkpoint_proto_rawDesc = "" +
 	"\x10InheritedCommits\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\fR\amountId\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12'\n" +
-	"\x0flast_generation\x18\x03 \x01(\x04R\x0elastGeneration\"\xb1\x02\n" +
+	"\x0flast_generation\x18\x03 \x01(\x04R\x0elastGeneration\"\xd2\x02\n" +
 	"\x0eCheckpointInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\tworkspace\x18\x02 \x01(\tR\tworkspace\x12\x1e\n" +
@@ -639,7 +780,9 @@ const file_checkpoint_proto_rawDesc = "" +
 	"\n" +
 	"created_ns\x18\x06 \x01(\x03R\tcreatedNs\x12\x1d\n" +
 	"\n" +
-	"expires_ns\x18\a \x01(\x03R\texpiresNs\x1a9\n" +
+	"expires_ns\x18\a \x01(\x03R\texpiresNs\x12\x1f\n" +
+	"\vis_proposal\x18\b \x01(\bR\n" +
+	"isProposal\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf1\x01\n" +
@@ -648,10 +791,11 @@ const file_checkpoint_proto_rawDesc = "" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12!\n" +
 	"\fexpiry_clock\x18\x03 \x01(\x03R\vexpiryClock\x129\n" +
 	"\tinherited\x18\x04 \x03(\v2\x1b.snapws.v1.InheritedCommitsR\tinherited\x12-\n" +
-	"\x12rebased_generation\x18\x14 \x01(\x04R\x11rebasedGeneration\"R\n" +
+	"\x12rebased_generation\x18\x14 \x01(\x04R\x11rebasedGeneration\"}\n" +
 	"\x10DeleteCheckpoint\x12#\n" +
 	"\rcheckpoint_id\x18\x01 \x01(\fR\fcheckpointId\x12\x19\n" +
-	"\bmount_id\x18\x02 \x01(\tR\amountId\"L\n" +
+	"\bmount_id\x18\x02 \x01(\tR\amountId\x12)\n" +
+	"\x10workspace_prefix\x18\x03 \x01(\tR\x0fworkspacePrefix\"L\n" +
 	"\x16ListCheckpointsRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"j\n" +
@@ -671,7 +815,16 @@ const file_checkpoint_proto_rawDesc = "" +
 	"\x1cFindCommittedChangesResponse\x121\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x13.snapws.v1.ConflictR\tconflicts\x12(\n" +
 	"\x10change_set_count\x18\x02 \x01(\x04R\x0echangeSetCount\x12(\n" +
-	"\x10has_later_commit\x18\x03 \x01(\bR\x0ehasLaterCommitB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
+	"\x10has_later_commit\x18\x03 \x01(\bR\x0ehasLaterCommit\"\x80\x01\n" +
+	"\x16CheckCopyGroupsRequest\x12!\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12$\n" +
+	"\x0ecopy_group_ids\x18\x02 \x03(\fR\fcopyGroupIds\x12\x1d\n" +
+	"\n" +
+	"copy_epoch\x18\x03 \x01(\x04R\tcopyEpoch\"\x9b\x01\n" +
+	"\x17CheckCopyGroupsResponse\x12%\n" +
+	"\x0esuperseded_ids\x18\x01 \x03(\fR\rsupersededIds\x120\n" +
+	"\x14is_history_collected\x18\x02 \x01(\bR\x12isHistoryCollected\x12'\n" +
+	"\x0fhead_generation\x18\x03 \x01(\x04R\x0eheadGenerationB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
 	file_checkpoint_proto_rawDescOnce sync.Once
@@ -685,7 +838,7 @@ func file_checkpoint_proto_rawDescGZIP() []byte {
 	return file_checkpoint_proto_rawDescData
 }
 
-var file_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_checkpoint_proto_goTypes = []any{
 	(*InheritedCommits)(nil),             // 0: snapws.v1.InheritedCommits
 	(*CheckpointInfo)(nil),               // 1: snapws.v1.CheckpointInfo
@@ -696,16 +849,18 @@ var file_checkpoint_proto_goTypes = []any{
 	(*CheckpointedChange)(nil),           // 6: snapws.v1.CheckpointedChange
 	(*FindCommittedChangesRequest)(nil),  // 7: snapws.v1.FindCommittedChangesRequest
 	(*FindCommittedChangesResponse)(nil), // 8: snapws.v1.FindCommittedChangesResponse
-	nil,                                  // 9: snapws.v1.CheckpointInfo.LabelsEntry
-	(*Conflict)(nil),                     // 10: snapws.v1.Conflict
+	(*CheckCopyGroupsRequest)(nil),       // 9: snapws.v1.CheckCopyGroupsRequest
+	(*CheckCopyGroupsResponse)(nil),      // 10: snapws.v1.CheckCopyGroupsResponse
+	nil,                                  // 11: snapws.v1.CheckpointInfo.LabelsEntry
+	(*Conflict)(nil),                     // 12: snapws.v1.Conflict
 }
 var file_checkpoint_proto_depIdxs = []int32{
-	9,  // 0: snapws.v1.CheckpointInfo.labels:type_name -> snapws.v1.CheckpointInfo.LabelsEntry
+	11, // 0: snapws.v1.CheckpointInfo.labels:type_name -> snapws.v1.CheckpointInfo.LabelsEntry
 	1,  // 1: snapws.v1.CheckpointRecord.info:type_name -> snapws.v1.CheckpointInfo
 	0,  // 2: snapws.v1.CheckpointRecord.inherited:type_name -> snapws.v1.InheritedCommits
 	1,  // 3: snapws.v1.ListCheckpointsResponse.checkpoints:type_name -> snapws.v1.CheckpointInfo
 	6,  // 4: snapws.v1.FindCommittedChangesRequest.changes:type_name -> snapws.v1.CheckpointedChange
-	10, // 5: snapws.v1.FindCommittedChangesResponse.conflicts:type_name -> snapws.v1.Conflict
+	12, // 5: snapws.v1.FindCommittedChangesResponse.conflicts:type_name -> snapws.v1.Conflict
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -725,7 +880,7 @@ func file_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_checkpoint_proto_rawDesc), len(file_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

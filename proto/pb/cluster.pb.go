@@ -157,9 +157,10 @@ func (x *Member) GetStatus() MemberStatus {
 }
 
 type Membership struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Members   []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It also names the cell: see format.GetCell.
+	ClusterId string    `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Members   []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// In the founding members' list only: the backup that they all start from.
 	BackupName string `protobuf:"bytes,3,opt,name=backup_name,json=backupName,proto3" json:"backup_name,omitempty"`
 	// In members.json only. A file without it has version 1.
@@ -230,15 +231,18 @@ type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Zone  string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
-	// "ready", "recovering" or "unreachable".
+	// "ready", "recovering", "waiting", "unreachable", "diverged" or "invalid_certificate".
 	State        string       `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	Address      string       `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	AppliedIndex uint64       `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	MemberStatus MemberStatus `protobuf:"varint,6,opt,name=member_status,json=memberStatus,proto3,enum=snapws.v1.MemberStatus" json:"member_status,omitempty"`
 	// The newest format version of the node's build. A build that supports only version 1 leaves it 0.
 	SupportedFormatVersion uint32 `protobuf:"varint,7,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The node's vote does not count until it answers the leader again.
+	IsDemoted     bool   `protobuf:"varint,8,opt,name=is_demoted,json=isDemoted,proto3" json:"is_demoted,omitempty"`
+	Cell          uint32 `protobuf:"varint,9,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -320,12 +324,31 @@ func (x *NodeStatus) GetSupportedFormatVersion() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetIsDemoted() bool {
+	if x != nil {
+		return x.IsDemoted
+	}
+	return false
+}
+
+func (x *NodeStatus) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 type ClusterStatus struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Leader string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
-	Nodes  []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// The active format version of the replicated state.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of cell 0.
+	Leader string        `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	Nodes  []*NodeStatus `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The active format version of the replicated state. With several cells, the lowest.
 	FormatVersion uint32 `protobuf:"varint,3,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// Without a leader, GetNodeStatusResponse.outage_cause.
+	Problem string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	// By index. Release 53cc2b5 sends none.
+	Cells         []*CellStatus `protobuf:"bytes,5,rep,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +404,81 @@ func (x *ClusterStatus) GetFormatVersion() uint32 {
 	return 0
 }
 
+func (x *ClusterStatus) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *ClusterStatus) GetCells() []*CellStatus {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+// As in ClusterStatus.
+type CellStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Problem       string                 `protobuf:"bytes,3,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellStatus) Reset() {
+	*x = CellStatus{}
+	mi := &file_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellStatus) ProtoMessage() {}
+
+func (x *CellStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
+func (*CellStatus) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CellStatus) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+func (x *CellStatus) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *CellStatus) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 // One node's copy of one shard of a pack. In a command it is an upload receipt.
 type Shard struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -397,7 +495,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +507,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +520,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Shard) GetNodeId() uint64 {
@@ -480,7 +578,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +590,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +603,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pack) GetId() []byte {
@@ -604,7 +702,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x11.snapws.v1.MemberR\amembers\x12\x1f\n" +
 	"\vbackup_name\x18\x03 \x01(\tR\n" +
 	"backupName\x12%\n" +
-	"\x0eformat_version\x18\x04 \x01(\rR\rformatVersion\"\x81\x02\n" +
+	"\x0eformat_version\x18\x04 \x01(\rR\rformatVersion\"\xb4\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -613,11 +711,21 @@ const file_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12<\n" +
 	"\rmember_status\x18\x06 \x01(\x0e2\x17.snapws.v1.MemberStatusR\fmemberStatus\x128\n" +
-	"\x18supported_format_version\x18\a \x01(\rR\x16supportedFormatVersion\"{\n" +
+	"\x18supported_format_version\x18\a \x01(\rR\x16supportedFormatVersion\x12\x1d\n" +
+	"\n" +
+	"is_demoted\x18\b \x01(\bR\tisDemoted\x12\x12\n" +
+	"\x04cell\x18\t \x01(\rR\x04cell\"\xc2\x01\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.snapws.v1.NodeStatusR\x05nodes\x12%\n" +
-	"\x0eformat_version\x18\x03 \x01(\rR\rformatVersion\"r\n" +
+	"\x0eformat_version\x18\x03 \x01(\rR\rformatVersion\x12\x18\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\x12+\n" +
+	"\x05cells\x18\x05 \x03(\v2\x15.snapws.v1.CellStatusR\x05cells\"e\n" +
+	"\n" +
+	"CellStatus\x12\x16\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\x12%\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x12\x18\n" +
+	"\aproblem\x18\x03 \x01(\tR\aproblem\"r\n" +
 	"\x05Shard\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x17\n" +
@@ -657,27 +765,29 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_cluster_proto_goTypes = []any{
 	(MemberStatus)(0),     // 0: snapws.v1.MemberStatus
 	(*Member)(nil),        // 1: snapws.v1.Member
 	(*Membership)(nil),    // 2: snapws.v1.Membership
 	(*NodeStatus)(nil),    // 3: snapws.v1.NodeStatus
 	(*ClusterStatus)(nil), // 4: snapws.v1.ClusterStatus
-	(*Shard)(nil),         // 5: snapws.v1.Shard
-	(*Pack)(nil),          // 6: snapws.v1.Pack
+	(*CellStatus)(nil),    // 5: snapws.v1.CellStatus
+	(*Shard)(nil),         // 6: snapws.v1.Shard
+	(*Pack)(nil),          // 7: snapws.v1.Pack
 }
 var file_cluster_proto_depIdxs = []int32{
 	0, // 0: snapws.v1.Member.status:type_name -> snapws.v1.MemberStatus
 	1, // 1: snapws.v1.Membership.members:type_name -> snapws.v1.Member
 	0, // 2: snapws.v1.NodeStatus.member_status:type_name -> snapws.v1.MemberStatus
 	3, // 3: snapws.v1.ClusterStatus.nodes:type_name -> snapws.v1.NodeStatus
-	5, // 4: snapws.v1.Pack.shards:type_name -> snapws.v1.Shard
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 4: snapws.v1.ClusterStatus.cells:type_name -> snapws.v1.CellStatus
+	6, // 5: snapws.v1.Pack.shards:type_name -> snapws.v1.Shard
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -691,7 +801,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

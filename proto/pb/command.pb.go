@@ -132,8 +132,14 @@ type Command struct {
 	//	*Command_SetRules
 	//	*Command_CreateCheckpoint
 	//	*Command_DeleteCheckpoint
+	//	*Command_PinRebasedGenerations
 	//	*Command_SetMaxBytes
 	//	*Command_PurgeWorkspace
+	//	*Command_SetQuota
+	//	*Command_UpdateLabels
+	//	*Command_UpdateConfiguration
+	//	*Command_AssignNamespace
+	//	*Command_ClaimNamespace
 	//	*Command_Tick
 	//	*Command_UpdatePack
 	//	*Command_ExpireGenerations
@@ -146,6 +152,10 @@ type Command struct {
 	//	*Command_FinishPurge
 	//	*Command_DropUploads
 	//	*Command_MarkReserved
+	//	*Command_DeclareOrigins
+	//	*Command_ConfirmExecutors
+	//	*Command_SetMapEpoch
+	//	*Command_ImportNamespaces
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -377,6 +387,15 @@ func (x *Command) GetDeleteCheckpoint() *DeleteCheckpoint {
 	return nil
 }
 
+func (x *Command) GetPinRebasedGenerations() *PinRebasedGenerations {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_PinRebasedGenerations); ok {
+			return x.PinRebasedGenerations
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetMaxBytes() *SetMaxBytes {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_SetMaxBytes); ok {
@@ -390,6 +409,51 @@ func (x *Command) GetPurgeWorkspace() *PurgeWorkspace {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_PurgeWorkspace); ok {
 			return x.PurgeWorkspace
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetQuota() *SetQuotaRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetQuota); ok {
+			return x.SetQuota
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUpdateLabels() *UpdateLabelsRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_UpdateLabels); ok {
+			return x.UpdateLabels
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUpdateConfiguration() *UpdateConfigurationRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_UpdateConfiguration); ok {
+			return x.UpdateConfiguration
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAssignNamespace() *AssignNamespace {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AssignNamespace); ok {
+			return x.AssignNamespace
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetClaimNamespace() *ClaimNamespace {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ClaimNamespace); ok {
+			return x.ClaimNamespace
 		}
 	}
 	return nil
@@ -503,6 +567,42 @@ func (x *Command) GetMarkReserved() *MarkReserved {
 	return nil
 }
 
+func (x *Command) GetDeclareOrigins() *DeclareOrigins {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_DeclareOrigins); ok {
+			return x.DeclareOrigins
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetConfirmExecutors() *ConfirmExecutors {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ConfirmExecutors); ok {
+			return x.ConfirmExecutors
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetMapEpoch() *SetMapEpoch {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetMapEpoch); ok {
+			return x.SetMapEpoch
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetImportNamespaces() *ImportNamespaces {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ImportNamespaces); ok {
+			return x.ImportNamespaces
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -563,12 +663,36 @@ type Command_DeleteCheckpoint struct {
 	DeleteCheckpoint *DeleteCheckpoint `protobuf:"bytes,31,opt,name=delete_checkpoint,json=deleteCheckpoint,proto3,oneof"`
 }
 
+type Command_PinRebasedGenerations struct {
+	PinRebasedGenerations *PinRebasedGenerations `protobuf:"bytes,32,opt,name=pin_rebased_generations,json=pinRebasedGenerations,proto3,oneof"`
+}
+
 type Command_SetMaxBytes struct {
 	SetMaxBytes *SetMaxBytes `protobuf:"bytes,40,opt,name=set_max_bytes,json=setMaxBytes,proto3,oneof"`
 }
 
 type Command_PurgeWorkspace struct {
 	PurgeWorkspace *PurgeWorkspace `protobuf:"bytes,41,opt,name=purge_workspace,json=purgeWorkspace,proto3,oneof"`
+}
+
+type Command_SetQuota struct {
+	SetQuota *SetQuotaRequest `protobuf:"bytes,42,opt,name=set_quota,json=setQuota,proto3,oneof"`
+}
+
+type Command_UpdateLabels struct {
+	UpdateLabels *UpdateLabelsRequest `protobuf:"bytes,43,opt,name=update_labels,json=updateLabels,proto3,oneof"`
+}
+
+type Command_UpdateConfiguration struct {
+	UpdateConfiguration *UpdateConfigurationRequest `protobuf:"bytes,44,opt,name=update_configuration,json=updateConfiguration,proto3,oneof"`
+}
+
+type Command_AssignNamespace struct {
+	AssignNamespace *AssignNamespace `protobuf:"bytes,60,opt,name=assign_namespace,json=assignNamespace,proto3,oneof"`
+}
+
+type Command_ClaimNamespace struct {
+	ClaimNamespace *ClaimNamespace `protobuf:"bytes,61,opt,name=claim_namespace,json=claimNamespace,proto3,oneof"`
 }
 
 type Command_Tick struct {
@@ -620,6 +744,22 @@ type Command_MarkReserved struct {
 	MarkReserved *MarkReserved `protobuf:"bytes,122,opt,name=mark_reserved,json=markReserved,proto3,oneof"`
 }
 
+type Command_DeclareOrigins struct {
+	DeclareOrigins *DeclareOrigins `protobuf:"bytes,130,opt,name=declare_origins,json=declareOrigins,proto3,oneof"`
+}
+
+type Command_ConfirmExecutors struct {
+	ConfirmExecutors *ConfirmExecutors `protobuf:"bytes,131,opt,name=confirm_executors,json=confirmExecutors,proto3,oneof"`
+}
+
+type Command_SetMapEpoch struct {
+	SetMapEpoch *SetMapEpoch `protobuf:"bytes,140,opt,name=set_map_epoch,json=setMapEpoch,proto3,oneof"`
+}
+
+type Command_ImportNamespaces struct {
+	ImportNamespaces *ImportNamespaces `protobuf:"bytes,141,opt,name=import_namespaces,json=importNamespaces,proto3,oneof"`
+}
+
 func (*Command_OpenMount) isCommand_Operation() {}
 
 func (*Command_CloseMounts) isCommand_Operation() {}
@@ -648,9 +788,21 @@ func (*Command_CreateCheckpoint) isCommand_Operation() {}
 
 func (*Command_DeleteCheckpoint) isCommand_Operation() {}
 
+func (*Command_PinRebasedGenerations) isCommand_Operation() {}
+
 func (*Command_SetMaxBytes) isCommand_Operation() {}
 
 func (*Command_PurgeWorkspace) isCommand_Operation() {}
+
+func (*Command_SetQuota) isCommand_Operation() {}
+
+func (*Command_UpdateLabels) isCommand_Operation() {}
+
+func (*Command_UpdateConfiguration) isCommand_Operation() {}
+
+func (*Command_AssignNamespace) isCommand_Operation() {}
+
+func (*Command_ClaimNamespace) isCommand_Operation() {}
 
 func (*Command_Tick) isCommand_Operation() {}
 
@@ -675,6 +827,14 @@ func (*Command_FinishPurge) isCommand_Operation() {}
 func (*Command_DropUploads) isCommand_Operation() {}
 
 func (*Command_MarkReserved) isCommand_Operation() {}
+
+func (*Command_DeclareOrigins) isCommand_Operation() {}
+
+func (*Command_ConfirmExecutors) isCommand_Operation() {}
+
+func (*Command_SetMapEpoch) isCommand_Operation() {}
+
+func (*Command_ImportNamespaces) isCommand_Operation() {}
 
 // Since version 3. Tells later leaders that a rerun may hold a reservation in this workspace.
 type MarkReserved struct {
@@ -749,7 +909,13 @@ type Result struct {
 	// Since version 2. What an accepted Commit did not write as it was sent.
 	Omissions *Omissions `protobuf:"bytes,20,opt,name=omissions,proto3" json:"omissions,omitempty"`
 	// Since version 2. The checkpoint that was created or deleted.
-	Checkpoint    *CheckpointInfo `protobuf:"bytes,30,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint *CheckpointInfo `protobuf:"bytes,30,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The cluster epoch in which this entry was applied. Release 53cc2b5 sends none.
+	ClusterEpoch []byte `protobuf:"bytes,60,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
+	// Since version 4. The quota after SetQuotaRequest.
+	Quota *Quota `protobuf:"bytes,42,opt,name=quota,proto3" json:"quota,omitempty"`
+	// Since version 4. The entry after AssignNamespace.
+	Namespace     *Namespace `protobuf:"bytes,46,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +1055,27 @@ func (x *Result) GetCheckpoint() *CheckpointInfo {
 	return nil
 }
 
+func (x *Result) GetClusterEpoch() []byte {
+	if x != nil {
+		return x.ClusterEpoch
+	}
+	return nil
+}
+
+func (x *Result) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *Result) GetNamespace() *Namespace {
+	if x != nil {
+		return x.Namespace
+	}
+	return nil
+}
+
 // Activates a format version. The leader proposes it after every member has said that it supports that version.
 type RaiseFormatVersion struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1016,8 +1203,9 @@ func (x *CompleteKeyedSum) GetMissingStoredBytes() int64 {
 
 // Since version 2. Ends a node's access for good, and releases its mounts and stages. Idempotent.
 type RevokeIdentity struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Since version 4 it may be the qualified name of a node that another cell has removed.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1075,8 +1263,16 @@ type OpenMount struct {
 	CheckpointId []byte `protobuf:"bytes,15,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
 	// Since version 2. The mount that a rebase replaces with this one, which goes on pinning its commits.
 	ReplacedMountId []byte `protobuf:"bytes,16,opt,name=replaced_mount_id,json=replacedMountId,proto3" json:"replaced_mount_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Since version 4. As in DeleteCheckpoint, for checkpoint_id.
+	WorkspacePrefix string `protobuf:"bytes,47,opt,name=workspace_prefix,json=workspacePrefix,proto3" json:"workspace_prefix,omitempty"`
+	// Since version 4. Set by a rebase: the ID that all of the mount's rebases keep.
+	PublicMountId string `protobuf:"bytes,48,opt,name=public_mount_id,json=publicMountId,proto3" json:"public_mount_id,omitempty"`
+	// Since version 4. The mount inherits the merges of this fork.
+	MergedForkId []byte `protobuf:"bytes,50,opt,name=merged_fork_id,json=mergedForkId,proto3" json:"merged_fork_id,omitempty"`
+	// Since version 4. A workspace with PathRules.track_reads refuses a sender without this, which would ignore that rule.
+	KnowsTrackedReads bool `protobuf:"varint,51,opt,name=knows_tracked_reads,json=knowsTrackedReads,proto3" json:"knows_tracked_reads,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OpenMount) Reset() {
@@ -1165,6 +1361,104 @@ func (x *OpenMount) GetReplacedMountId() []byte {
 	return nil
 }
 
+func (x *OpenMount) GetWorkspacePrefix() string {
+	if x != nil {
+		return x.WorkspacePrefix
+	}
+	return ""
+}
+
+func (x *OpenMount) GetPublicMountId() string {
+	if x != nil {
+		return x.PublicMountId
+	}
+	return ""
+}
+
+func (x *OpenMount) GetMergedForkId() []byte {
+	if x != nil {
+		return x.MergedForkId
+	}
+	return nil
+}
+
+func (x *OpenMount) GetKnowsTrackedReads() bool {
+	if x != nil {
+		return x.KnowsTrackedReads
+	}
+	return false
+}
+
+// Since version 4. Replaces the generations that an open mount pins for its live rebases. Idempotent.
+type PinRebasedGenerations struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	MountId     []byte                 `protobuf:"bytes,1,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
+	WorkspaceId []byte                 `protobuf:"bytes,2,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// The generation that the mount shows, which stays pinned because the rebase may fail.
+	CurrentGeneration uint64 `protobuf:"varint,3,opt,name=current_generation,json=currentGeneration,proto3" json:"current_generation,omitempty"`
+	NextGeneration    uint64 `protobuf:"varint,4,opt,name=next_generation,json=nextGeneration,proto3" json:"next_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *PinRebasedGenerations) Reset() {
+	*x = PinRebasedGenerations{}
+	mi := &file_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinRebasedGenerations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinRebasedGenerations) ProtoMessage() {}
+
+func (x *PinRebasedGenerations) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinRebasedGenerations.ProtoReflect.Descriptor instead.
+func (*PinRebasedGenerations) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PinRebasedGenerations) GetMountId() []byte {
+	if x != nil {
+		return x.MountId
+	}
+	return nil
+}
+
+func (x *PinRebasedGenerations) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *PinRebasedGenerations) GetCurrentGeneration() uint64 {
+	if x != nil {
+		return x.CurrentGeneration
+	}
+	return 0
+}
+
+func (x *PinRebasedGenerations) GetNextGeneration() uint64 {
+	if x != nil {
+		return x.NextGeneration
+	}
+	return 0
+}
+
 type CloseMounts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MountIds      [][]byte               `protobuf:"bytes,1,rep,name=mount_ids,json=mountIds,proto3" json:"mount_ids,omitempty"`
@@ -1174,7 +1468,7 @@ type CloseMounts struct {
 
 func (x *CloseMounts) Reset() {
 	*x = CloseMounts{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1480,7 @@ func (x *CloseMounts) String() string {
 func (*CloseMounts) ProtoMessage() {}
 
 func (x *CloseMounts) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1493,7 @@ func (x *CloseMounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseMounts.ProtoReflect.Descriptor instead.
 func (*CloseMounts) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CloseMounts) GetMountIds() [][]byte {
@@ -1225,7 +1519,7 @@ type RenewSession struct {
 
 func (x *RenewSession) Reset() {
 	*x = RenewSession{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1531,7 @@ func (x *RenewSession) String() string {
 func (*RenewSession) ProtoMessage() {}
 
 func (x *RenewSession) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1544,7 @@ func (x *RenewSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSession.ProtoReflect.Descriptor instead.
 func (*RenewSession) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RenewSession) GetObservedIndex() uint64 {
@@ -1285,7 +1579,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1591,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1604,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Source) GetGeneration() uint64 {
@@ -1340,14 +1634,16 @@ type Change struct {
 	// Since version 2. The index of a source's modification time among the distinct times of its commit's sources.
 	TimeRank uint32 `protobuf:"varint,10,opt,name=time_rank,json=timeRank,proto3" json:"time_rank,omitempty"`
 	// Since version 2. What the sender merged with, before a generation had it. The path conflicts exactly if its content is another.
-	Expected      *Entry `protobuf:"bytes,20,opt,name=expected,proto3" json:"expected,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Expected *Entry `protobuf:"bytes,20,opt,name=expected,proto3" json:"expected,omitempty"`
+	// Since version 4. If set, the change conflicts if the directory that it adds to was created after this generation.
+	ParentBaseGeneration uint64 `protobuf:"varint,21,opt,name=parent_base_generation,json=parentBaseGeneration,proto3" json:"parent_base_generation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1655,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1668,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Change) GetEntry() *Entry {
@@ -1424,6 +1720,13 @@ func (x *Change) GetExpected() *Entry {
 	return nil
 }
 
+func (x *Change) GetParentBaseGeneration() uint64 {
+	if x != nil {
+		return x.ParentBaseGeneration
+	}
+	return 0
+}
+
 // Changes are sorted by path, also across the batches of a stage. A directory
 // that is deleted or replaced lists its descendants as deleted.
 type Delta struct {
@@ -1438,7 +1741,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1753,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1766,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Delta) GetChanges() []*Change {
@@ -1499,14 +1802,16 @@ type Precondition struct {
 	// Once it is accepted, other mounts of older generations cannot change anything in that directory.
 	ReplacesDirectory bool `protobuf:"varint,4,opt,name=replaces_directory,json=replacesDirectory,proto3" json:"replaces_directory,omitempty"`
 	// Since version 3. A symbolic link on the way to path, or to a possible match of glob, is covered too.
-	CoversLinks   bool `protobuf:"varint,30,opt,name=covers_links,json=coversLinks,proto3" json:"covers_links,omitempty"`
+	CoversLinks bool `protobuf:"varint,30,opt,name=covers_links,json=coversLinks,proto3" json:"covers_links,omitempty"`
+	// Since version 4. Narrows the precondition to the names in the directory at path.
+	IsListing     bool `protobuf:"varint,31,opt,name=is_listing,json=isListing,proto3" json:"is_listing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Precondition) Reset() {
 	*x = Precondition{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1823,7 @@ func (x *Precondition) String() string {
 func (*Precondition) ProtoMessage() {}
 
 func (x *Precondition) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1836,7 @@ func (x *Precondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
 func (*Precondition) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Precondition) GetPath() []byte {
@@ -1569,6 +1874,13 @@ func (x *Precondition) GetCoversLinks() bool {
 	return false
 }
 
+func (x *Precondition) GetIsListing() bool {
+	if x != nil {
+		return x.IsListing
+	}
+	return false
+}
+
 // Adds one bounded batch to a stage. Idempotent by (stage_id, batch_index); batches arrive in order.
 // Since version 2, a batch of a commit that has only changes may precede up to three others, but not batch 0.
 // A refusal aborts the stage, except a conflict, which the publishing Commit reports and records.
@@ -1592,7 +1904,7 @@ type StageDelta struct {
 
 func (x *StageDelta) Reset() {
 	*x = StageDelta{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1916,7 @@ func (x *StageDelta) String() string {
 func (*StageDelta) ProtoMessage() {}
 
 func (x *StageDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1929,7 @@ func (x *StageDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageDelta.ProtoReflect.Descriptor instead.
 func (*StageDelta) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StageDelta) GetStageId() []byte {
@@ -1685,7 +1997,7 @@ type AbortStage struct {
 
 func (x *AbortStage) Reset() {
 	*x = AbortStage{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +2009,7 @@ func (x *AbortStage) String() string {
 func (*AbortStage) ProtoMessage() {}
 
 func (x *AbortStage) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +2022,7 @@ func (x *AbortStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStage.ProtoReflect.Descriptor instead.
 func (*AbortStage) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AbortStage) GetStageId() []byte {
@@ -1732,7 +2044,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +2056,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +2069,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Payload) GetDelta() *Delta {
@@ -1798,8 +2110,10 @@ type Commit struct {
 	LastGeneration *uint64 `protobuf:"varint,9,opt,name=last_generation,json=lastGeneration,proto3,oneof" json:"last_generation,omitempty"`
 	// Since version 2. The files and directories from which the changes with CHANGE_ROLE_OUTPUT may be built. The root is empty.
 	OutputInputs [][]byte `protobuf:"bytes,20,rep,name=output_inputs,json=outputInputs,proto3" json:"output_inputs,omitempty"`
-	// Since version 2. The distinct CheckpointedChange.change_set_id of the changes.
+	// Since version 2. The IDs of the mount's copy groups. The previous release has one for each set of checkpointed changes.
 	ChangeSetIds [][]byte `protobuf:"bytes,35,rep,name=change_set_ids,json=changeSetIds,proto3" json:"change_set_ids,omitempty"`
+	// Since version 4. Unless it is 0, the commit is refused as superseded if one of those groups has committed a later generation.
+	CopyEpoch uint64 `protobuf:"varint,36,opt,name=copy_epoch,json=copyEpoch,proto3" json:"copy_epoch,omitempty"`
 	// Since version 2. The generation that a live rebase has brought into the mount, or 0. Earlier commits are not concurrent with this one.
 	RebasedGeneration uint64 `protobuf:"varint,40,opt,name=rebased_generation,json=rebasedGeneration,proto3" json:"rebased_generation,omitempty"`
 	// Since version 2. Unless it is 0, the commit has nothing to write, and only records its request_key with this generation. It needs no mount.
@@ -1809,13 +2123,20 @@ type Commit struct {
 	// Since version 3. The regenerable files and links that the commit deletes or moves. The empty path stands for all.
 	// Any change with CHANGE_ROLE_REGENERABLE may have the content of one, so it inherits their newest required_generation.
 	RemovedOutputs [][]byte `protobuf:"bytes,70,rep,name=removed_outputs,json=removedOutputs,proto3" json:"removed_outputs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Since version 4. The commit is judged, and its writes are discarded. An accepting result has the head, and no workspace.
+	IsDryRun  bool       `protobuf:"varint,80,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	ForkMerge *ForkMerge `protobuf:"bytes,81,opt,name=fork_merge,json=forkMerge,proto3" json:"fork_merge,omitempty"`
+	// Since version 4. Set for a commit to a fork with a source: the globs of its tracked reads.
+	TrackReads []string `protobuf:"bytes,82,rep,name=track_reads,json=trackReads,proto3" json:"track_reads,omitempty"`
+	// Since version 4. As in GenerationInfo.
+	Subject       string `protobuf:"bytes,47,opt,name=subject,proto3" json:"subject,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +2148,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +2161,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Commit) GetMountId() []byte {
@@ -1920,6 +2241,13 @@ func (x *Commit) GetChangeSetIds() [][]byte {
 	return nil
 }
 
+func (x *Commit) GetCopyEpoch() uint64 {
+	if x != nil {
+		return x.CopyEpoch
+	}
+	return 0
+}
+
 func (x *Commit) GetRebasedGeneration() uint64 {
 	if x != nil {
 		return x.RebasedGeneration
@@ -1948,6 +2276,95 @@ func (x *Commit) GetRemovedOutputs() [][]byte {
 	return nil
 }
 
+func (x *Commit) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
+}
+
+func (x *Commit) GetForkMerge() *ForkMerge {
+	if x != nil {
+		return x.ForkMerge
+	}
+	return nil
+}
+
+func (x *Commit) GetTrackReads() []string {
+	if x != nil {
+		return x.TrackReads
+	}
+	return nil
+}
+
+func (x *Commit) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+// Since version 4. Moves ForkSource.merged_generation. The commit is refused as superseded unless that is previous_generation.
+type ForkMerge struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	ForkId             []byte                 `protobuf:"bytes,1,opt,name=fork_id,json=forkId,proto3" json:"fork_id,omitempty"`
+	PreviousGeneration uint64                 `protobuf:"varint,2,opt,name=previous_generation,json=previousGeneration,proto3" json:"previous_generation,omitempty"`
+	Generation         uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ForkMerge) Reset() {
+	*x = ForkMerge{}
+	mi := &file_command_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForkMerge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForkMerge) ProtoMessage() {}
+
+func (x *ForkMerge) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForkMerge.ProtoReflect.Descriptor instead.
+func (*ForkMerge) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ForkMerge) GetForkId() []byte {
+	if x != nil {
+		return x.ForkId
+	}
+	return nil
+}
+
+func (x *ForkMerge) GetPreviousGeneration() uint64 {
+	if x != nil {
+		return x.PreviousGeneration
+	}
+	return 0
+}
+
+func (x *ForkMerge) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // Since version 2. The payload is that of a new workspace whose ID is checkpoint_id.
 type CreateCheckpoint struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1961,17 +2378,21 @@ type CreateCheckpoint struct {
 	// 0 for the retention.
 	TtlNs         int64  `protobuf:"varint,6,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
 	PublicMountId string `protobuf:"bytes,7,opt,name=public_mount_id,json=publicMountId,proto3" json:"public_mount_id,omitempty"`
-	// The mount's CommitState.change_set_count.
+	// The mount's CopyGroups.created_count.
 	ChangeSetCount uint64 `protobuf:"varint,8,opt,name=change_set_count,json=changeSetCount,proto3" json:"change_set_count,omitempty"`
 	// As in Commit. That generation has the common ancestors of the mount's changes.
 	RebasedGeneration uint64 `protobuf:"varint,20,opt,name=rebased_generation,json=rebasedGeneration,proto3" json:"rebased_generation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Since version 4. A drain and a TTL leave it unset, because their checkpoint is the only copy of a run's work.
+	IsLimitedByQuota bool `protobuf:"varint,42,opt,name=is_limited_by_quota,json=isLimitedByQuota,proto3" json:"is_limited_by_quota,omitempty"`
+	// Since version 4. As in CheckpointInfo.
+	IsProposal    bool `protobuf:"varint,43,opt,name=is_proposal,json=isProposal,proto3" json:"is_proposal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateCheckpoint) Reset() {
 	*x = CreateCheckpoint{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2404,7 @@ func (x *CreateCheckpoint) String() string {
 func (*CreateCheckpoint) ProtoMessage() {}
 
 func (x *CreateCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2417,7 @@ func (x *CreateCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCheckpoint.ProtoReflect.Descriptor instead.
 func (*CreateCheckpoint) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateCheckpoint) GetCheckpointId() []byte {
@@ -2062,22 +2483,43 @@ func (x *CreateCheckpoint) GetRebasedGeneration() uint64 {
 	return 0
 }
 
+func (x *CreateCheckpoint) GetIsLimitedByQuota() bool {
+	if x != nil {
+		return x.IsLimitedByQuota
+	}
+	return false
+}
+
+func (x *CreateCheckpoint) GetIsProposal() bool {
+	if x != nil {
+		return x.IsProposal
+	}
+	return false
+}
+
 type CreateWorkspace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Random, chosen by the sender.
-	WorkspaceId   []byte     `protobuf:"bytes,2,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
-	Payload       *Payload   `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
-	Author        string     `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
-	Message       string     `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
-	Rules         *PathRules `protobuf:"bytes,6,opt,name=rules,proto3" json:"rules,omitempty"`
+	WorkspaceId []byte     `protobuf:"bytes,2,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	Payload     *Payload   `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	Author      string     `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
+	Message     string     `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	Rules       *PathRules `protobuf:"bytes,6,opt,name=rules,proto3" json:"rules,omitempty"`
+	// Since version 4. Without it, the origin of a workspace that has entries and no parent is unknown.
+	Source *CreationSource `protobuf:"bytes,20,opt,name=source,proto3" json:"source,omitempty"`
+	// Since version 4. The workspace is the result of a fork into another cell, and has fork_ttl_ns as ForkWorkspace.ttl_ns.
+	IsFork    bool  `protobuf:"varint,60,opt,name=is_fork,json=isFork,proto3" json:"is_fork,omitempty"`
+	ForkTtlNs int64 `protobuf:"varint,61,opt,name=fork_ttl_ns,json=forkTtlNs,proto3" json:"fork_ttl_ns,omitempty"`
+	// Since version 4. As in GenerationInfo.
+	Subject       string `protobuf:"bytes,47,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateWorkspace) Reset() {
 	*x = CreateWorkspace{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2531,7 @@ func (x *CreateWorkspace) String() string {
 func (*CreateWorkspace) ProtoMessage() {}
 
 func (x *CreateWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2544,7 @@ func (x *CreateWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateWorkspace.ProtoReflect.Descriptor instead.
 func (*CreateWorkspace) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateWorkspace) GetName() string {
@@ -2147,6 +2589,34 @@ func (x *CreateWorkspace) GetRules() *PathRules {
 	return nil
 }
 
+func (x *CreateWorkspace) GetSource() *CreationSource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *CreateWorkspace) GetIsFork() bool {
+	if x != nil {
+		return x.IsFork
+	}
+	return false
+}
+
+func (x *CreateWorkspace) GetForkTtlNs() int64 {
+	if x != nil {
+		return x.ForkTtlNs
+	}
+	return 0
+}
+
+func (x *CreateWorkspace) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
 type ForkWorkspace struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
@@ -2156,14 +2626,16 @@ type ForkWorkspace struct {
 	WorkspaceId []byte `protobuf:"bytes,4,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
 	Author      string `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
 	// Since version 2. Unless it is 0, the fork is deleted after this duration, once nothing pins it.
-	TtlNs         int64 `protobuf:"varint,15,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
+	TtlNs int64 `protobuf:"varint,15,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
+	// Since version 4. As in GenerationInfo.
+	Subject       string `protobuf:"bytes,47,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForkWorkspace) Reset() {
 	*x = ForkWorkspace{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2647,7 @@ func (x *ForkWorkspace) String() string {
 func (*ForkWorkspace) ProtoMessage() {}
 
 func (x *ForkWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2660,7 @@ func (x *ForkWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkWorkspace.ProtoReflect.Descriptor instead.
 func (*ForkWorkspace) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForkWorkspace) GetSource() string {
@@ -2233,6 +2705,13 @@ func (x *ForkWorkspace) GetTtlNs() int64 {
 	return 0
 }
 
+func (x *ForkWorkspace) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
 type SetTag struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
@@ -2246,7 +2725,7 @@ type SetTag struct {
 
 func (x *SetTag) Reset() {
 	*x = SetTag{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2737,7 @@ func (x *SetTag) String() string {
 func (*SetTag) ProtoMessage() {}
 
 func (x *SetTag) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2750,7 @@ func (x *SetTag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTag.ProtoReflect.Descriptor instead.
 func (*SetTag) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetTag) GetWorkspace() string {
@@ -2311,7 +2790,7 @@ type DeleteWorkspace struct {
 
 func (x *DeleteWorkspace) Reset() {
 	*x = DeleteWorkspace{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2802,7 @@ func (x *DeleteWorkspace) String() string {
 func (*DeleteWorkspace) ProtoMessage() {}
 
 func (x *DeleteWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2815,7 @@ func (x *DeleteWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteWorkspace.ProtoReflect.Descriptor instead.
 func (*DeleteWorkspace) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeleteWorkspace) GetWorkspace() string {
@@ -2359,7 +2838,7 @@ type UndeleteWorkspace struct {
 
 func (x *UndeleteWorkspace) Reset() {
 	*x = UndeleteWorkspace{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2850,7 @@ func (x *UndeleteWorkspace) String() string {
 func (*UndeleteWorkspace) ProtoMessage() {}
 
 func (x *UndeleteWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2863,7 @@ func (x *UndeleteWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteWorkspace.ProtoReflect.Descriptor instead.
 func (*UndeleteWorkspace) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UndeleteWorkspace) GetWorkspace() string {
@@ -2420,7 +2899,7 @@ type SetRules struct {
 
 func (x *SetRules) Reset() {
 	*x = SetRules{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2911,7 @@ func (x *SetRules) String() string {
 func (*SetRules) ProtoMessage() {}
 
 func (x *SetRules) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2924,7 @@ func (x *SetRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRules.ProtoReflect.Descriptor instead.
 func (*SetRules) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetRules) GetWorkspace() string {
@@ -2486,7 +2965,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2977,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2990,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Tick) GetRetentionNs() int64 {
@@ -2553,7 +3032,7 @@ type UpdatePack struct {
 
 func (x *UpdatePack) Reset() {
 	*x = UpdatePack{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +3044,7 @@ func (x *UpdatePack) String() string {
 func (*UpdatePack) ProtoMessage() {}
 
 func (x *UpdatePack) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +3057,7 @@ func (x *UpdatePack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePack.ProtoReflect.Descriptor instead.
 func (*UpdatePack) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UpdatePack) GetPack() *Pack {
@@ -2599,7 +3078,7 @@ type ExpireGenerations struct {
 
 func (x *ExpireGenerations) Reset() {
 	*x = ExpireGenerations{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +3090,7 @@ func (x *ExpireGenerations) String() string {
 func (*ExpireGenerations) ProtoMessage() {}
 
 func (x *ExpireGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +3103,7 @@ func (x *ExpireGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireGenerations.ProtoReflect.Descriptor instead.
 func (*ExpireGenerations) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExpireGenerations) GetWorkspaceId() []byte {
@@ -2655,7 +3134,7 @@ type PruneRecords struct {
 
 func (x *PruneRecords) Reset() {
 	*x = PruneRecords{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +3146,7 @@ func (x *PruneRecords) String() string {
 func (*PruneRecords) ProtoMessage() {}
 
 func (x *PruneRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +3159,7 @@ func (x *PruneRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneRecords.ProtoReflect.Descriptor instead.
 func (*PruneRecords) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PruneRecords) GetWorkspaceId() []byte {
@@ -2720,7 +3199,7 @@ type CompactWorkspace struct {
 
 func (x *CompactWorkspace) Reset() {
 	*x = CompactWorkspace{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +3211,7 @@ func (x *CompactWorkspace) String() string {
 func (*CompactWorkspace) ProtoMessage() {}
 
 func (x *CompactWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +3224,7 @@ func (x *CompactWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactWorkspace.ProtoReflect.Descriptor instead.
 func (*CompactWorkspace) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CompactWorkspace) GetWorkspaceId() []byte {
@@ -2801,14 +3280,16 @@ type FinishCollection struct {
 	// The pass also expired, marked and pruned.
 	IsFull bool `protobuf:"varint,5,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	// When the oldest generation that only the retention keeps was superseded.
-	GarbageClock  *int64 `protobuf:"varint,6,opt,name=garbage_clock,json=garbageClock,proto3,oneof" json:"garbage_clock,omitempty"`
+	GarbageClock *int64 `protobuf:"varint,6,opt,name=garbage_clock,json=garbageClock,proto3,oneof" json:"garbage_clock,omitempty"`
+	// Since version 4. Another full pass would free nothing, until the workspace changes or the retention has passed since garbage_clock.
+	IsSettled     bool `protobuf:"varint,7,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishCollection) Reset() {
 	*x = FinishCollection{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +3301,7 @@ func (x *FinishCollection) String() string {
 func (*FinishCollection) ProtoMessage() {}
 
 func (x *FinishCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +3314,7 @@ func (x *FinishCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCollection.ProtoReflect.Descriptor instead.
 func (*FinishCollection) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FinishCollection) GetWorkspaceId() []byte {
@@ -2878,11 +3359,19 @@ func (x *FinishCollection) GetGarbageClock() int64 {
 	return 0
 }
 
+func (x *FinishCollection) GetIsSettled() bool {
+	if x != nil {
+		return x.IsSettled
+	}
+	return false
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vrules.proto\x1a\vstate.proto\x1a\vusage.proto\"\x81\x11\n" +
+	"\rcommand.proto\x12\tsnapws.v1\x1a\x0eancestry.proto\x1a\n" +
+	"cell.proto\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vquota.proto\x1a\vrules.proto\x1a\vstate.proto\x1a\vusage.proto\"\xea\x16\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12!\n" +
@@ -2914,9 +3403,15 @@ const file_command_proto_rawDesc = "" +
 	"\x12undelete_workspace\x18\x14 \x01(\v2\x1c.snapws.v1.UndeleteWorkspaceH\x00R\x11undeleteWorkspace\x122\n" +
 	"\tset_rules\x18\x15 \x01(\v2\x13.snapws.v1.SetRulesH\x00R\bsetRules\x12J\n" +
 	"\x11create_checkpoint\x18\x1e \x01(\v2\x1b.snapws.v1.CreateCheckpointH\x00R\x10createCheckpoint\x12J\n" +
-	"\x11delete_checkpoint\x18\x1f \x01(\v2\x1b.snapws.v1.DeleteCheckpointH\x00R\x10deleteCheckpoint\x12<\n" +
+	"\x11delete_checkpoint\x18\x1f \x01(\v2\x1b.snapws.v1.DeleteCheckpointH\x00R\x10deleteCheckpoint\x12Z\n" +
+	"\x17pin_rebased_generations\x18  \x01(\v2 .snapws.v1.PinRebasedGenerationsH\x00R\x15pinRebasedGenerations\x12<\n" +
 	"\rset_max_bytes\x18( \x01(\v2\x16.snapws.v1.SetMaxBytesH\x00R\vsetMaxBytes\x12D\n" +
-	"\x0fpurge_workspace\x18) \x01(\v2\x19.snapws.v1.PurgeWorkspaceH\x00R\x0epurgeWorkspace\x12%\n" +
+	"\x0fpurge_workspace\x18) \x01(\v2\x19.snapws.v1.PurgeWorkspaceH\x00R\x0epurgeWorkspace\x129\n" +
+	"\tset_quota\x18* \x01(\v2\x1a.snapws.v1.SetQuotaRequestH\x00R\bsetQuota\x12E\n" +
+	"\rupdate_labels\x18+ \x01(\v2\x1e.snapws.v1.UpdateLabelsRequestH\x00R\fupdateLabels\x12Z\n" +
+	"\x14update_configuration\x18, \x01(\v2%.snapws.v1.UpdateConfigurationRequestH\x00R\x13updateConfiguration\x12G\n" +
+	"\x10assign_namespace\x18< \x01(\v2\x1a.snapws.v1.AssignNamespaceH\x00R\x0fassignNamespace\x12D\n" +
+	"\x0fclaim_namespace\x18= \x01(\v2\x19.snapws.v1.ClaimNamespaceH\x00R\x0eclaimNamespace\x12%\n" +
 	"\x04tick\x18d \x01(\v2\x0f.snapws.v1.TickH\x00R\x04tick\x128\n" +
 	"\vupdate_pack\x18e \x01(\v2\x15.snapws.v1.UpdatePackH\x00R\n" +
 	"updatePack\x12M\n" +
@@ -2929,10 +3424,14 @@ const file_command_proto_rawDesc = "" +
 	"\x0frevoke_identity\x18l \x01(\v2\x19.snapws.v1.RevokeIdentityH\x00R\x0erevokeIdentity\x12;\n" +
 	"\ffinish_purge\x18x \x01(\v2\x16.snapws.v1.FinishPurgeH\x00R\vfinishPurge\x12;\n" +
 	"\fdrop_uploads\x18y \x01(\v2\x16.snapws.v1.DropUploadsH\x00R\vdropUploads\x12>\n" +
-	"\rmark_reserved\x18z \x01(\v2\x17.snapws.v1.MarkReservedH\x00R\fmarkReservedB\v\n" +
+	"\rmark_reserved\x18z \x01(\v2\x17.snapws.v1.MarkReservedH\x00R\fmarkReserved\x12E\n" +
+	"\x0fdeclare_origins\x18\x82\x01 \x01(\v2\x19.snapws.v1.DeclareOriginsH\x00R\x0edeclareOrigins\x12K\n" +
+	"\x11confirm_executors\x18\x83\x01 \x01(\v2\x1b.snapws.v1.ConfirmExecutorsH\x00R\x10confirmExecutors\x12=\n" +
+	"\rset_map_epoch\x18\x8c\x01 \x01(\v2\x16.snapws.v1.SetMapEpochH\x00R\vsetMapEpoch\x12K\n" +
+	"\x11import_namespaces\x18\x8d\x01 \x01(\v2\x1b.snapws.v1.ImportNamespacesH\x00R\x10importNamespacesB\v\n" +
 	"\toperation\"1\n" +
 	"\fMarkReserved\x12!\n" +
-	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\"\xed\x04\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\"\xee\x05\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12&\n" +
@@ -2956,7 +3455,10 @@ const file_command_proto_rawDesc = "" +
 	"\tomissions\x18\x14 \x01(\v2\x14.snapws.v1.OmissionsR\tomissions\x129\n" +
 	"\n" +
 	"checkpoint\x18\x1e \x01(\v2\x19.snapws.v1.CheckpointInfoR\n" +
-	"checkpoint\"y\n" +
+	"checkpoint\x12#\n" +
+	"\rcluster_epoch\x18< \x01(\fR\fclusterEpoch\x12&\n" +
+	"\x05quota\x18* \x01(\v2\x10.snapws.v1.QuotaR\x05quota\x122\n" +
+	"\tnamespace\x18. \x01(\v2\x14.snapws.v1.NamespaceR\tnamespace\"y\n" +
 	"\x12RaiseFormatVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12*\n" +
 	"\x11polled_member_ids\x18\x02 \x03(\x04R\x0fpolledMemberIds\x12\x1d\n" +
@@ -2968,7 +3470,7 @@ const file_command_proto_rawDesc = "" +
 	"missingSum\x120\n" +
 	"\x14missing_stored_bytes\x18\x03 \x01(\x03R\x12missingStoredBytes\"$\n" +
 	"\x0eRevokeIdentity\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xfa\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xa3\x04\n" +
 	"\tOpenMount\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\fR\amountId\x12\x1c\n" +
 	"\tworkspace\x18\x02 \x01(\tR\tworkspace\x12\x1e\n" +
@@ -2979,10 +3481,19 @@ const file_command_proto_rawDesc = "" +
 	"\fworkspace_id\x18\x05 \x01(\fR\vworkspaceId\x128\n" +
 	"\x06labels\x18\x06 \x03(\v2 .snapws.v1.OpenMount.LabelsEntryR\x06labels\x12#\n" +
 	"\rcheckpoint_id\x18\x0f \x01(\fR\fcheckpointId\x12*\n" +
-	"\x11replaced_mount_id\x18\x10 \x01(\fR\x0freplacedMountId\x1a9\n" +
+	"\x11replaced_mount_id\x18\x10 \x01(\fR\x0freplacedMountId\x12)\n" +
+	"\x10workspace_prefix\x18/ \x01(\tR\x0fworkspacePrefix\x12&\n" +
+	"\x0fpublic_mount_id\x180 \x01(\tR\rpublicMountId\x12$\n" +
+	"\x0emerged_fork_id\x182 \x01(\fR\fmergedForkId\x12.\n" +
+	"\x13knows_tracked_reads\x183 \x01(\bR\x11knowsTrackedReads\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"*\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x01\n" +
+	"\x15PinRebasedGenerations\x12\x19\n" +
+	"\bmount_id\x18\x01 \x01(\fR\amountId\x12!\n" +
+	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12-\n" +
+	"\x12current_generation\x18\x03 \x01(\x04R\x11currentGeneration\x12'\n" +
+	"\x0fnext_generation\x18\x04 \x01(\x04R\x0enextGeneration\"*\n" +
 	"\vCloseMounts\x12\x1b\n" +
 	"\tmount_ids\x18\x01 \x03(\fR\bmountIds\"\x86\x01\n" +
 	"\fRenewSession\x12%\n" +
@@ -2993,7 +3504,7 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\"\x9e\x02\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\xd4\x02\n" +
 	"\x06Change\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12'\n" +
 	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12+\n" +
@@ -3003,17 +3514,20 @@ const file_command_proto_rawDesc = "" +
 	"\x04role\x18\t \x01(\x0e2\x15.snapws.v1.ChangeRoleR\x04role\x12\x1b\n" +
 	"\ttime_rank\x18\n" +
 	" \x01(\rR\btimeRank\x12,\n" +
-	"\bexpected\x18\x14 \x01(\v2\x10.snapws.v1.EntryR\bexpected\"\x98\x01\n" +
+	"\bexpected\x18\x14 \x01(\v2\x10.snapws.v1.EntryR\bexpected\x124\n" +
+	"\x16parent_base_generation\x18\x15 \x01(\x04R\x14parentBaseGeneration\"\x98\x01\n" +
 	"\x05Delta\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.snapws.v1.ChangeR\achanges\x12;\n" +
 	"\rinline_chunks\x18\x02 \x03(\v2\x16.snapws.v1.InlineChunkR\finlineChunks\x12%\n" +
-	"\x05packs\x18\x03 \x03(\v2\x0f.snapws.v1.PackR\x05packs\"\xb1\x01\n" +
+	"\x05packs\x18\x03 \x03(\v2\x0f.snapws.v1.PackR\x05packs\"\xd0\x01\n" +
 	"\fPrecondition\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12'\n" +
 	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12\x12\n" +
 	"\x04glob\x18\x03 \x01(\tR\x04glob\x12-\n" +
 	"\x12replaces_directory\x18\x04 \x01(\bR\x11replacesDirectory\x12!\n" +
-	"\fcovers_links\x18\x1e \x01(\bR\vcoversLinks\"\xa8\x02\n" +
+	"\fcovers_links\x18\x1e \x01(\bR\vcoversLinks\x12\x1d\n" +
+	"\n" +
+	"is_listing\x18\x1f \x01(\bR\tisListing\"\xa8\x02\n" +
 	"\n" +
 	"StageDelta\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\fR\astageId\x12\x1f\n" +
@@ -3032,7 +3546,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05delta\x18\x01 \x01(\v2\x10.snapws.v1.DeltaR\x05delta\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\fR\astageId\x12\x1f\n" +
 	"\vbatch_count\x18\x03 \x01(\rR\n" +
-	"batchCount\"\xf6\x04\n" +
+	"batchCount\"\xa3\x06\n" +
 	"\x06Commit\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\fR\amountId\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12,\n" +
@@ -3044,12 +3558,27 @@ const file_command_proto_rawDesc = "" +
 	"\x0ereservation_id\x18\b \x01(\fR\rreservationId\x12,\n" +
 	"\x0flast_generation\x18\t \x01(\x04H\x00R\x0elastGeneration\x88\x01\x01\x12#\n" +
 	"\routput_inputs\x18\x14 \x03(\fR\foutputInputs\x12$\n" +
-	"\x0echange_set_ids\x18# \x03(\fR\fchangeSetIds\x12-\n" +
+	"\x0echange_set_ids\x18# \x03(\fR\fchangeSetIds\x12\x1d\n" +
+	"\n" +
+	"copy_epoch\x18$ \x01(\x04R\tcopyEpoch\x12-\n" +
 	"\x12rebased_generation\x18( \x01(\x04R\x11rebasedGeneration\x121\n" +
 	"\x14unchanged_generation\x182 \x01(\x04R\x13unchangedGeneration\x12.\n" +
 	"\x13held_reservation_id\x18< \x01(\fR\x11heldReservationId\x12'\n" +
-	"\x0fremoved_outputs\x18F \x03(\fR\x0eremovedOutputsB\x12\n" +
-	"\x10_last_generation\"\xe4\x02\n" +
+	"\x0fremoved_outputs\x18F \x03(\fR\x0eremovedOutputs\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18P \x01(\bR\bisDryRun\x123\n" +
+	"\n" +
+	"fork_merge\x18Q \x01(\v2\x14.snapws.v1.ForkMergeR\tforkMerge\x12\x1f\n" +
+	"\vtrack_reads\x18R \x03(\tR\n" +
+	"trackReads\x12\x18\n" +
+	"\asubject\x18/ \x01(\tR\asubjectB\x12\n" +
+	"\x10_last_generation\"u\n" +
+	"\tForkMerge\x12\x17\n" +
+	"\afork_id\x18\x01 \x01(\fR\x06forkId\x12/\n" +
+	"\x13previous_generation\x18\x02 \x01(\x04R\x12previousGeneration\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\"\xb4\x03\n" +
 	"\x10CreateCheckpoint\x12#\n" +
 	"\rcheckpoint_id\x18\x01 \x01(\fR\fcheckpointId\x12,\n" +
 	"\apayload\x18\x02 \x01(\v2\x12.snapws.v1.PayloadR\apayload\x12\x19\n" +
@@ -3059,14 +3588,21 @@ const file_command_proto_rawDesc = "" +
 	"\x06ttl_ns\x18\x06 \x01(\x03R\x05ttlNs\x12&\n" +
 	"\x0fpublic_mount_id\x18\a \x01(\tR\rpublicMountId\x12(\n" +
 	"\x10change_set_count\x18\b \x01(\x04R\x0echangeSetCount\x12-\n" +
-	"\x12rebased_generation\x18\x14 \x01(\x04R\x11rebasedGeneration\"\xd4\x01\n" +
+	"\x12rebased_generation\x18\x14 \x01(\x04R\x11rebasedGeneration\x12-\n" +
+	"\x13is_limited_by_quota\x18* \x01(\bR\x10isLimitedByQuota\x12\x1f\n" +
+	"\vis_proposal\x18+ \x01(\bR\n" +
+	"isProposal\"\xda\x02\n" +
 	"\x0fCreateWorkspace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12,\n" +
 	"\apayload\x18\x03 \x01(\v2\x12.snapws.v1.PayloadR\apayload\x12\x16\n" +
 	"\x06author\x18\x04 \x01(\tR\x06author\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\tR\amessage\x12*\n" +
-	"\x05rules\x18\x06 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\"\xad\x01\n" +
+	"\x05rules\x18\x06 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x121\n" +
+	"\x06source\x18\x14 \x01(\v2\x19.snapws.v1.CreationSourceR\x06source\x12\x17\n" +
+	"\ais_fork\x18< \x01(\bR\x06isFork\x12\x1e\n" +
+	"\vfork_ttl_ns\x18= \x01(\x03R\tforkTtlNs\x12\x18\n" +
+	"\asubject\x18/ \x01(\tR\asubject\"\xc7\x01\n" +
 	"\rForkWorkspace\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1e\n" +
 	"\n" +
@@ -3075,7 +3611,8 @@ const file_command_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
 	"\fworkspace_id\x18\x04 \x01(\fR\vworkspaceId\x12\x16\n" +
 	"\x06author\x18\x05 \x01(\tR\x06author\x12\x15\n" +
-	"\x06ttl_ns\x18\x0f \x01(\x03R\x05ttlNs\"r\n" +
+	"\x06ttl_ns\x18\x0f \x01(\x03R\x05ttlNs\x12\x18\n" +
+	"\asubject\x18/ \x01(\tR\asubject\"r\n" +
 	"\x06SetTag\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -3118,14 +3655,16 @@ const file_command_proto_rawDesc = "" +
 	"\vadded_packs\x18\x04 \x03(\v2\x0f.snapws.v1.PackR\n" +
 	"addedPacks\x12(\n" +
 	"\x10removed_pack_ids\x18\x05 \x03(\fR\x0eremovedPackIds\x122\n" +
-	"\x15removed_inline_hashes\x18\x06 \x03(\fR\x13removedInlineHashes\"\x90\x02\n" +
+	"\x15removed_inline_hashes\x18\x06 \x03(\fR\x13removedInlineHashes\"\xaf\x02\n" +
 	"\x10FinishCollection\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12%\n" +
 	"\x0esnapshot_index\x18\x02 \x01(\x04R\rsnapshotIndex\x12%\n" +
 	"\x0esnapshot_clock\x18\x03 \x01(\x03R\rsnapshotClock\x126\n" +
 	"\tpaid_debt\x18\x04 \x01(\v2\x19.snapws.v1.CompactionDebtR\bpaidDebt\x12\x17\n" +
 	"\ais_full\x18\x05 \x01(\bR\x06isFull\x12(\n" +
-	"\rgarbage_clock\x18\x06 \x01(\x03H\x00R\fgarbageClock\x88\x01\x01B\x10\n" +
+	"\rgarbage_clock\x18\x06 \x01(\x03H\x00R\fgarbageClock\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"is_settled\x18\a \x01(\bR\tisSettledB\x10\n" +
 	"\x0e_garbage_clock*\xaf\x01\n" +
 	"\n" +
 	"ChangeRole\x12\x1b\n" +
@@ -3149,121 +3688,149 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_command_proto_goTypes = []any{
-	(ChangeRole)(0),            // 0: snapws.v1.ChangeRole
-	(*Command)(nil),            // 1: snapws.v1.Command
-	(*MarkReserved)(nil),       // 2: snapws.v1.MarkReserved
-	(*Result)(nil),             // 3: snapws.v1.Result
-	(*RaiseFormatVersion)(nil), // 4: snapws.v1.RaiseFormatVersion
-	(*CompleteKeyedSum)(nil),   // 5: snapws.v1.CompleteKeyedSum
-	(*RevokeIdentity)(nil),     // 6: snapws.v1.RevokeIdentity
-	(*OpenMount)(nil),          // 7: snapws.v1.OpenMount
-	(*CloseMounts)(nil),        // 8: snapws.v1.CloseMounts
-	(*RenewSession)(nil),       // 9: snapws.v1.RenewSession
-	(*Source)(nil),             // 10: snapws.v1.Source
-	(*Change)(nil),             // 11: snapws.v1.Change
-	(*Delta)(nil),              // 12: snapws.v1.Delta
-	(*Precondition)(nil),       // 13: snapws.v1.Precondition
-	(*StageDelta)(nil),         // 14: snapws.v1.StageDelta
-	(*AbortStage)(nil),         // 15: snapws.v1.AbortStage
-	(*Payload)(nil),            // 16: snapws.v1.Payload
-	(*Commit)(nil),             // 17: snapws.v1.Commit
-	(*CreateCheckpoint)(nil),   // 18: snapws.v1.CreateCheckpoint
-	(*CreateWorkspace)(nil),    // 19: snapws.v1.CreateWorkspace
-	(*ForkWorkspace)(nil),      // 20: snapws.v1.ForkWorkspace
-	(*SetTag)(nil),             // 21: snapws.v1.SetTag
-	(*DeleteWorkspace)(nil),    // 22: snapws.v1.DeleteWorkspace
-	(*UndeleteWorkspace)(nil),  // 23: snapws.v1.UndeleteWorkspace
-	(*SetRules)(nil),           // 24: snapws.v1.SetRules
-	(*Tick)(nil),               // 25: snapws.v1.Tick
-	(*UpdatePack)(nil),         // 26: snapws.v1.UpdatePack
-	(*ExpireGenerations)(nil),  // 27: snapws.v1.ExpireGenerations
-	(*PruneRecords)(nil),       // 28: snapws.v1.PruneRecords
-	(*CompactWorkspace)(nil),   // 29: snapws.v1.CompactWorkspace
-	(*FinishCollection)(nil),   // 30: snapws.v1.FinishCollection
-	nil,                        // 31: snapws.v1.OpenMount.LabelsEntry
-	(*Error)(nil),              // 32: snapws.v1.Error
-	(*DeleteCheckpoint)(nil),   // 33: snapws.v1.DeleteCheckpoint
-	(*SetMaxBytes)(nil),        // 34: snapws.v1.SetMaxBytes
-	(*PurgeWorkspace)(nil),     // 35: snapws.v1.PurgeWorkspace
-	(*FinishPurge)(nil),        // 36: snapws.v1.FinishPurge
-	(*DropUploads)(nil),        // 37: snapws.v1.DropUploads
-	(*WorkspaceInfo)(nil),      // 38: snapws.v1.WorkspaceInfo
-	(*GenerationInfo)(nil),     // 39: snapws.v1.GenerationInfo
-	(*Omissions)(nil),          // 40: snapws.v1.Omissions
-	(*CheckpointInfo)(nil),     // 41: snapws.v1.CheckpointInfo
-	(*ErasureProgress)(nil),    // 42: snapws.v1.ErasureProgress
-	(*Entry)(nil),              // 43: snapws.v1.Entry
-	(*InlineChunk)(nil),        // 44: snapws.v1.InlineChunk
-	(*Pack)(nil),               // 45: snapws.v1.Pack
-	(*PathRules)(nil),          // 46: snapws.v1.PathRules
-	(*RuleKinds)(nil),          // 47: snapws.v1.RuleKinds
-	(*MemberSettings)(nil),     // 48: snapws.v1.MemberSettings
-	(*CompactionDebt)(nil),     // 49: snapws.v1.CompactionDebt
+	(ChangeRole)(0),                    // 0: snapws.v1.ChangeRole
+	(*Command)(nil),                    // 1: snapws.v1.Command
+	(*MarkReserved)(nil),               // 2: snapws.v1.MarkReserved
+	(*Result)(nil),                     // 3: snapws.v1.Result
+	(*RaiseFormatVersion)(nil),         // 4: snapws.v1.RaiseFormatVersion
+	(*CompleteKeyedSum)(nil),           // 5: snapws.v1.CompleteKeyedSum
+	(*RevokeIdentity)(nil),             // 6: snapws.v1.RevokeIdentity
+	(*OpenMount)(nil),                  // 7: snapws.v1.OpenMount
+	(*PinRebasedGenerations)(nil),      // 8: snapws.v1.PinRebasedGenerations
+	(*CloseMounts)(nil),                // 9: snapws.v1.CloseMounts
+	(*RenewSession)(nil),               // 10: snapws.v1.RenewSession
+	(*Source)(nil),                     // 11: snapws.v1.Source
+	(*Change)(nil),                     // 12: snapws.v1.Change
+	(*Delta)(nil),                      // 13: snapws.v1.Delta
+	(*Precondition)(nil),               // 14: snapws.v1.Precondition
+	(*StageDelta)(nil),                 // 15: snapws.v1.StageDelta
+	(*AbortStage)(nil),                 // 16: snapws.v1.AbortStage
+	(*Payload)(nil),                    // 17: snapws.v1.Payload
+	(*Commit)(nil),                     // 18: snapws.v1.Commit
+	(*ForkMerge)(nil),                  // 19: snapws.v1.ForkMerge
+	(*CreateCheckpoint)(nil),           // 20: snapws.v1.CreateCheckpoint
+	(*CreateWorkspace)(nil),            // 21: snapws.v1.CreateWorkspace
+	(*ForkWorkspace)(nil),              // 22: snapws.v1.ForkWorkspace
+	(*SetTag)(nil),                     // 23: snapws.v1.SetTag
+	(*DeleteWorkspace)(nil),            // 24: snapws.v1.DeleteWorkspace
+	(*UndeleteWorkspace)(nil),          // 25: snapws.v1.UndeleteWorkspace
+	(*SetRules)(nil),                   // 26: snapws.v1.SetRules
+	(*Tick)(nil),                       // 27: snapws.v1.Tick
+	(*UpdatePack)(nil),                 // 28: snapws.v1.UpdatePack
+	(*ExpireGenerations)(nil),          // 29: snapws.v1.ExpireGenerations
+	(*PruneRecords)(nil),               // 30: snapws.v1.PruneRecords
+	(*CompactWorkspace)(nil),           // 31: snapws.v1.CompactWorkspace
+	(*FinishCollection)(nil),           // 32: snapws.v1.FinishCollection
+	nil,                                // 33: snapws.v1.OpenMount.LabelsEntry
+	(*Error)(nil),                      // 34: snapws.v1.Error
+	(*DeleteCheckpoint)(nil),           // 35: snapws.v1.DeleteCheckpoint
+	(*SetMaxBytes)(nil),                // 36: snapws.v1.SetMaxBytes
+	(*PurgeWorkspace)(nil),             // 37: snapws.v1.PurgeWorkspace
+	(*SetQuotaRequest)(nil),            // 38: snapws.v1.SetQuotaRequest
+	(*UpdateLabelsRequest)(nil),        // 39: snapws.v1.UpdateLabelsRequest
+	(*UpdateConfigurationRequest)(nil), // 40: snapws.v1.UpdateConfigurationRequest
+	(*AssignNamespace)(nil),            // 41: snapws.v1.AssignNamespace
+	(*ClaimNamespace)(nil),             // 42: snapws.v1.ClaimNamespace
+	(*FinishPurge)(nil),                // 43: snapws.v1.FinishPurge
+	(*DropUploads)(nil),                // 44: snapws.v1.DropUploads
+	(*DeclareOrigins)(nil),             // 45: snapws.v1.DeclareOrigins
+	(*ConfirmExecutors)(nil),           // 46: snapws.v1.ConfirmExecutors
+	(*SetMapEpoch)(nil),                // 47: snapws.v1.SetMapEpoch
+	(*ImportNamespaces)(nil),           // 48: snapws.v1.ImportNamespaces
+	(*WorkspaceInfo)(nil),              // 49: snapws.v1.WorkspaceInfo
+	(*GenerationInfo)(nil),             // 50: snapws.v1.GenerationInfo
+	(*Omissions)(nil),                  // 51: snapws.v1.Omissions
+	(*CheckpointInfo)(nil),             // 52: snapws.v1.CheckpointInfo
+	(*Quota)(nil),                      // 53: snapws.v1.Quota
+	(*Namespace)(nil),                  // 54: snapws.v1.Namespace
+	(*ErasureProgress)(nil),            // 55: snapws.v1.ErasureProgress
+	(*Entry)(nil),                      // 56: snapws.v1.Entry
+	(*InlineChunk)(nil),                // 57: snapws.v1.InlineChunk
+	(*Pack)(nil),                       // 58: snapws.v1.Pack
+	(*PathRules)(nil),                  // 59: snapws.v1.PathRules
+	(*CreationSource)(nil),             // 60: snapws.v1.CreationSource
+	(*RuleKinds)(nil),                  // 61: snapws.v1.RuleKinds
+	(*MemberSettings)(nil),             // 62: snapws.v1.MemberSettings
+	(*CompactionDebt)(nil),             // 63: snapws.v1.CompactionDebt
 }
 var file_command_proto_depIdxs = []int32{
-	32, // 0: snapws.v1.Command.rejection:type_name -> snapws.v1.Error
+	34, // 0: snapws.v1.Command.rejection:type_name -> snapws.v1.Error
 	7,  // 1: snapws.v1.Command.open_mount:type_name -> snapws.v1.OpenMount
-	8,  // 2: snapws.v1.Command.close_mounts:type_name -> snapws.v1.CloseMounts
-	9,  // 3: snapws.v1.Command.renew_session:type_name -> snapws.v1.RenewSession
-	14, // 4: snapws.v1.Command.stage_delta:type_name -> snapws.v1.StageDelta
-	15, // 5: snapws.v1.Command.abort_stage:type_name -> snapws.v1.AbortStage
-	17, // 6: snapws.v1.Command.commit:type_name -> snapws.v1.Commit
-	19, // 7: snapws.v1.Command.create_workspace:type_name -> snapws.v1.CreateWorkspace
-	20, // 8: snapws.v1.Command.fork_workspace:type_name -> snapws.v1.ForkWorkspace
-	21, // 9: snapws.v1.Command.set_tag:type_name -> snapws.v1.SetTag
-	22, // 10: snapws.v1.Command.delete_workspace:type_name -> snapws.v1.DeleteWorkspace
-	23, // 11: snapws.v1.Command.undelete_workspace:type_name -> snapws.v1.UndeleteWorkspace
-	24, // 12: snapws.v1.Command.set_rules:type_name -> snapws.v1.SetRules
-	18, // 13: snapws.v1.Command.create_checkpoint:type_name -> snapws.v1.CreateCheckpoint
-	33, // 14: snapws.v1.Command.delete_checkpoint:type_name -> snapws.v1.DeleteCheckpoint
-	34, // 15: snapws.v1.Command.set_max_bytes:type_name -> snapws.v1.SetMaxBytes
-	35, // 16: snapws.v1.Command.purge_workspace:type_name -> snapws.v1.PurgeWorkspace
-	25, // 17: snapws.v1.Command.tick:type_name -> snapws.v1.Tick
-	26, // 18: snapws.v1.Command.update_pack:type_name -> snapws.v1.UpdatePack
-	27, // 19: snapws.v1.Command.expire_generations:type_name -> snapws.v1.ExpireGenerations
-	28, // 20: snapws.v1.Command.prune_records:type_name -> snapws.v1.PruneRecords
-	29, // 21: snapws.v1.Command.compact_workspace:type_name -> snapws.v1.CompactWorkspace
-	30, // 22: snapws.v1.Command.finish_collection:type_name -> snapws.v1.FinishCollection
-	4,  // 23: snapws.v1.Command.raise_format_version:type_name -> snapws.v1.RaiseFormatVersion
-	5,  // 24: snapws.v1.Command.complete_keyed_sum:type_name -> snapws.v1.CompleteKeyedSum
-	6,  // 25: snapws.v1.Command.revoke_identity:type_name -> snapws.v1.RevokeIdentity
-	36, // 26: snapws.v1.Command.finish_purge:type_name -> snapws.v1.FinishPurge
-	37, // 27: snapws.v1.Command.drop_uploads:type_name -> snapws.v1.DropUploads
-	2,  // 28: snapws.v1.Command.mark_reserved:type_name -> snapws.v1.MarkReserved
-	32, // 29: snapws.v1.Result.error:type_name -> snapws.v1.Error
-	38, // 30: snapws.v1.Result.workspace:type_name -> snapws.v1.WorkspaceInfo
-	39, // 31: snapws.v1.Result.generation:type_name -> snapws.v1.GenerationInfo
-	40, // 32: snapws.v1.Result.omissions:type_name -> snapws.v1.Omissions
-	41, // 33: snapws.v1.Result.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	31, // 34: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
-	42, // 35: snapws.v1.RenewSession.erasure:type_name -> snapws.v1.ErasureProgress
-	43, // 36: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
-	10, // 37: snapws.v1.Change.sources:type_name -> snapws.v1.Source
-	0,  // 38: snapws.v1.Change.role:type_name -> snapws.v1.ChangeRole
-	43, // 39: snapws.v1.Change.expected:type_name -> snapws.v1.Entry
-	11, // 40: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
-	44, // 41: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
-	45, // 42: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
-	12, // 43: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
-	12, // 44: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
-	16, // 45: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
-	13, // 46: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
-	16, // 47: snapws.v1.CreateCheckpoint.payload:type_name -> snapws.v1.Payload
-	16, // 48: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
-	46, // 49: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
-	46, // 50: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
-	47, // 51: snapws.v1.SetRules.kept_kinds:type_name -> snapws.v1.RuleKinds
-	48, // 52: snapws.v1.Tick.member_settings:type_name -> snapws.v1.MemberSettings
-	45, // 53: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
-	45, // 54: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
-	49, // 55: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	9,  // 2: snapws.v1.Command.close_mounts:type_name -> snapws.v1.CloseMounts
+	10, // 3: snapws.v1.Command.renew_session:type_name -> snapws.v1.RenewSession
+	15, // 4: snapws.v1.Command.stage_delta:type_name -> snapws.v1.StageDelta
+	16, // 5: snapws.v1.Command.abort_stage:type_name -> snapws.v1.AbortStage
+	18, // 6: snapws.v1.Command.commit:type_name -> snapws.v1.Commit
+	21, // 7: snapws.v1.Command.create_workspace:type_name -> snapws.v1.CreateWorkspace
+	22, // 8: snapws.v1.Command.fork_workspace:type_name -> snapws.v1.ForkWorkspace
+	23, // 9: snapws.v1.Command.set_tag:type_name -> snapws.v1.SetTag
+	24, // 10: snapws.v1.Command.delete_workspace:type_name -> snapws.v1.DeleteWorkspace
+	25, // 11: snapws.v1.Command.undelete_workspace:type_name -> snapws.v1.UndeleteWorkspace
+	26, // 12: snapws.v1.Command.set_rules:type_name -> snapws.v1.SetRules
+	20, // 13: snapws.v1.Command.create_checkpoint:type_name -> snapws.v1.CreateCheckpoint
+	35, // 14: snapws.v1.Command.delete_checkpoint:type_name -> snapws.v1.DeleteCheckpoint
+	8,  // 15: snapws.v1.Command.pin_rebased_generations:type_name -> snapws.v1.PinRebasedGenerations
+	36, // 16: snapws.v1.Command.set_max_bytes:type_name -> snapws.v1.SetMaxBytes
+	37, // 17: snapws.v1.Command.purge_workspace:type_name -> snapws.v1.PurgeWorkspace
+	38, // 18: snapws.v1.Command.set_quota:type_name -> snapws.v1.SetQuotaRequest
+	39, // 19: snapws.v1.Command.update_labels:type_name -> snapws.v1.UpdateLabelsRequest
+	40, // 20: snapws.v1.Command.update_configuration:type_name -> snapws.v1.UpdateConfigurationRequest
+	41, // 21: snapws.v1.Command.assign_namespace:type_name -> snapws.v1.AssignNamespace
+	42, // 22: snapws.v1.Command.claim_namespace:type_name -> snapws.v1.ClaimNamespace
+	27, // 23: snapws.v1.Command.tick:type_name -> snapws.v1.Tick
+	28, // 24: snapws.v1.Command.update_pack:type_name -> snapws.v1.UpdatePack
+	29, // 25: snapws.v1.Command.expire_generations:type_name -> snapws.v1.ExpireGenerations
+	30, // 26: snapws.v1.Command.prune_records:type_name -> snapws.v1.PruneRecords
+	31, // 27: snapws.v1.Command.compact_workspace:type_name -> snapws.v1.CompactWorkspace
+	32, // 28: snapws.v1.Command.finish_collection:type_name -> snapws.v1.FinishCollection
+	4,  // 29: snapws.v1.Command.raise_format_version:type_name -> snapws.v1.RaiseFormatVersion
+	5,  // 30: snapws.v1.Command.complete_keyed_sum:type_name -> snapws.v1.CompleteKeyedSum
+	6,  // 31: snapws.v1.Command.revoke_identity:type_name -> snapws.v1.RevokeIdentity
+	43, // 32: snapws.v1.Command.finish_purge:type_name -> snapws.v1.FinishPurge
+	44, // 33: snapws.v1.Command.drop_uploads:type_name -> snapws.v1.DropUploads
+	2,  // 34: snapws.v1.Command.mark_reserved:type_name -> snapws.v1.MarkReserved
+	45, // 35: snapws.v1.Command.declare_origins:type_name -> snapws.v1.DeclareOrigins
+	46, // 36: snapws.v1.Command.confirm_executors:type_name -> snapws.v1.ConfirmExecutors
+	47, // 37: snapws.v1.Command.set_map_epoch:type_name -> snapws.v1.SetMapEpoch
+	48, // 38: snapws.v1.Command.import_namespaces:type_name -> snapws.v1.ImportNamespaces
+	34, // 39: snapws.v1.Result.error:type_name -> snapws.v1.Error
+	49, // 40: snapws.v1.Result.workspace:type_name -> snapws.v1.WorkspaceInfo
+	50, // 41: snapws.v1.Result.generation:type_name -> snapws.v1.GenerationInfo
+	51, // 42: snapws.v1.Result.omissions:type_name -> snapws.v1.Omissions
+	52, // 43: snapws.v1.Result.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	53, // 44: snapws.v1.Result.quota:type_name -> snapws.v1.Quota
+	54, // 45: snapws.v1.Result.namespace:type_name -> snapws.v1.Namespace
+	33, // 46: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
+	55, // 47: snapws.v1.RenewSession.erasure:type_name -> snapws.v1.ErasureProgress
+	56, // 48: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
+	11, // 49: snapws.v1.Change.sources:type_name -> snapws.v1.Source
+	0,  // 50: snapws.v1.Change.role:type_name -> snapws.v1.ChangeRole
+	56, // 51: snapws.v1.Change.expected:type_name -> snapws.v1.Entry
+	12, // 52: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
+	57, // 53: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
+	58, // 54: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
+	13, // 55: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
+	13, // 56: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
+	17, // 57: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
+	14, // 58: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
+	19, // 59: snapws.v1.Commit.fork_merge:type_name -> snapws.v1.ForkMerge
+	17, // 60: snapws.v1.CreateCheckpoint.payload:type_name -> snapws.v1.Payload
+	17, // 61: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
+	59, // 62: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
+	60, // 63: snapws.v1.CreateWorkspace.source:type_name -> snapws.v1.CreationSource
+	59, // 64: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
+	61, // 65: snapws.v1.SetRules.kept_kinds:type_name -> snapws.v1.RuleKinds
+	62, // 66: snapws.v1.Tick.member_settings:type_name -> snapws.v1.MemberSettings
+	58, // 67: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
+	58, // 68: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
+	63, // 69: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3271,10 +3838,13 @@ func file_command_proto_init() {
 	if File_command_proto != nil {
 		return
 	}
+	file_ancestry_proto_init()
+	file_cell_proto_init()
 	file_checkpoint_proto_init()
 	file_cluster_proto_init()
 	file_common_proto_init()
 	file_purge_proto_init()
+	file_quota_proto_init()
 	file_rules_proto_init()
 	file_state_proto_init()
 	file_usage_proto_init()
@@ -3293,8 +3863,14 @@ func file_command_proto_init() {
 		(*Command_SetRules)(nil),
 		(*Command_CreateCheckpoint)(nil),
 		(*Command_DeleteCheckpoint)(nil),
+		(*Command_PinRebasedGenerations)(nil),
 		(*Command_SetMaxBytes)(nil),
 		(*Command_PurgeWorkspace)(nil),
+		(*Command_SetQuota)(nil),
+		(*Command_UpdateLabels)(nil),
+		(*Command_UpdateConfiguration)(nil),
+		(*Command_AssignNamespace)(nil),
+		(*Command_ClaimNamespace)(nil),
 		(*Command_Tick)(nil),
 		(*Command_UpdatePack)(nil),
 		(*Command_ExpireGenerations)(nil),
@@ -3307,16 +3883,20 @@ func file_command_proto_init() {
 		(*Command_FinishPurge)(nil),
 		(*Command_DropUploads)(nil),
 		(*Command_MarkReserved)(nil),
+		(*Command_DeclareOrigins)(nil),
+		(*Command_ConfirmExecutors)(nil),
+		(*Command_SetMapEpoch)(nil),
+		(*Command_ImportNamespaces)(nil),
 	}
-	file_command_proto_msgTypes[16].OneofWrappers = []any{}
-	file_command_proto_msgTypes[29].OneofWrappers = []any{}
+	file_command_proto_msgTypes[17].OneofWrappers = []any{}
+	file_command_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -437,8 +437,10 @@ type Error struct {
 	NeedsAcknowledgement bool `protobuf:"varint,6,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
 	// Commit: the error only reports the mount's earlier request, and a repeat executes this one.
 	ConcernsEarlierRequest bool `protobuf:"varint,7,opt,name=concerns_earlier_request,json=concernsEarlierRequest,proto3" json:"concerns_earlier_request,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Set with the code unavailable. The cell does not store the namespace, so only another one can answer.
+	IsWrongCell   bool `protobuf:"varint,46,opt,name=is_wrong_cell,json=isWrongCell,proto3" json:"is_wrong_cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -520,6 +522,13 @@ func (x *Error) GetConcernsEarlierRequest() bool {
 	return false
 }
 
+func (x *Error) GetIsWrongCell() bool {
+	if x != nil {
+		return x.IsWrongCell
+	}
+	return false
+}
+
 // Globs that a workspace adds to the default path rules.
 type PathRules struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -528,8 +537,15 @@ type PathRules struct {
 	Exclude     []string               `protobuf:"bytes,3,rep,name=exclude,proto3" json:"exclude,omitempty"`
 	// Since version 2. The last rule that matches a path applies.
 	Merge []*MergeRule `protobuf:"bytes,4,rep,name=merge,proto3" json:"merge,omitempty"`
+	// Since version 4. Only UpdateConfiguration changes it.
+	TrackReads []string `protobuf:"bytes,5,rep,name=track_reads,json=trackReads,proto3" json:"track_reads,omitempty"`
+	// Since version 4. Only UpdateConfiguration changes these three. git_checkout is "private", or "shared" or empty for the default.
+	GitCheckout          string   `protobuf:"bytes,6,opt,name=git_checkout,json=gitCheckout,proto3" json:"git_checkout,omitempty"`
+	GitShared            []string `protobuf:"bytes,7,rep,name=git_shared,json=gitShared,proto3" json:"git_shared,omitempty"`
+	RegenerableIfIgnored []string `protobuf:"bytes,8,rep,name=regenerable_if_ignored,json=regenerableIfIgnored,proto3" json:"regenerable_if_ignored,omitempty"`
 	// Only in the response of Configure: as in WorkspaceInfo.
-	MaxBytes      int64 `protobuf:"varint,20,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes      int64             `protobuf:"varint,20,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,42,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +608,34 @@ func (x *PathRules) GetMerge() []*MergeRule {
 	return nil
 }
 
+func (x *PathRules) GetTrackReads() []string {
+	if x != nil {
+		return x.TrackReads
+	}
+	return nil
+}
+
+func (x *PathRules) GetGitCheckout() string {
+	if x != nil {
+		return x.GitCheckout
+	}
+	return ""
+}
+
+func (x *PathRules) GetGitShared() []string {
+	if x != nil {
+		return x.GitShared
+	}
+	return nil
+}
+
+func (x *PathRules) GetRegenerableIfIgnored() []string {
+	if x != nil {
+		return x.RegenerableIfIgnored
+	}
+	return nil
+}
+
 func (x *PathRules) GetMaxBytes() int64 {
 	if x != nil {
 		return x.MaxBytes
@@ -599,10 +643,17 @@ func (x *PathRules) GetMaxBytes() int64 {
 	return 0
 }
 
+func (x *PathRules) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 type MergeRule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Glob  string                 `protobuf:"bytes,1,opt,name=glob,proto3" json:"glob,omitempty"`
-	// "text", "union", "json" or "none".
+	// "text", "union", "json", "json-unordered" or "none".
 	Mode          string `protobuf:"bytes,2,opt,name=mode,proto3" json:"mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -667,9 +718,16 @@ type GenerationInfo struct {
 	// Since version 2. Unlike digest, a run cannot forge it.
 	KeyedDigest []byte `protobuf:"bytes,11,opt,name=keyed_digest,json=keyedDigest,proto3" json:"keyed_digest,omitempty"`
 	// Since version 2. The labels of the mount that committed it.
-	Labels        map[string]string `protobuf:"bytes,15,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Labels map[string]string `protobuf:"bytes,15,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Since version 4. No generation of another workspace or history has it. The executor's ReadLog also sets it for earlier generations.
+	GenerationId []byte `protobuf:"bytes,30,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	// Since version 4. The subject of the token that made the generation, which unlike author a caller cannot choose. Empty without a token.
+	Subject string `protobuf:"bytes,47,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Since version 4. As in ForkSource, for generation 1 of a fork.
+	Source           string `protobuf:"bytes,50,opt,name=source,proto3" json:"source,omitempty"`
+	SourceGeneration uint64 `protobuf:"varint,51,opt,name=source_generation,json=sourceGeneration,proto3" json:"source_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GenerationInfo) Reset() {
@@ -786,6 +844,34 @@ func (x *GenerationInfo) GetLabels() map[string]string {
 	return nil
 }
 
+func (x *GenerationInfo) GetGenerationId() []byte {
+	if x != nil {
+		return x.GenerationId
+	}
+	return nil
+}
+
+func (x *GenerationInfo) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *GenerationInfo) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *GenerationInfo) GetSourceGeneration() uint64 {
+	if x != nil {
+		return x.SourceGeneration
+	}
+	return 0
+}
+
 type WorkspaceInfo struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -800,7 +886,13 @@ type WorkspaceInfo struct {
 	// Since version 2. For a fork with a TTL, an estimate of the wall time at which that ends.
 	ExpiresNs int64 `protobuf:"varint,15,opt,name=expires_ns,json=expiresNs,proto3" json:"expires_ns,omitempty"`
 	// Since version 2. Unless it is 0, no commit may grow the sum of the file sizes beyond it.
-	MaxBytes      int64 `protobuf:"varint,20,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes int64 `protobuf:"varint,20,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Since version 4. Only reads, and the results of commands that configure the workspace, have them.
+	Labels map[string]string `protobuf:"bytes,42,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Only a listing has these wall times, of generation 1 and of the head. The first is 0 if that generation was collected before version 4.
+	CreatedNs     int64       `protobuf:"varint,43,opt,name=created_ns,json=createdNs,proto3" json:"created_ns,omitempty"`
+	CommittedNs   int64       `protobuf:"varint,44,opt,name=committed_ns,json=committedNs,proto3" json:"committed_ns,omitempty"`
+	ForkSource    *ForkSource `protobuf:"bytes,50,opt,name=fork_source,json=forkSource,proto3" json:"fork_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +990,114 @@ func (x *WorkspaceInfo) GetMaxBytes() int64 {
 	return 0
 }
 
+func (x *WorkspaceInfo) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *WorkspaceInfo) GetCreatedNs() int64 {
+	if x != nil {
+		return x.CreatedNs
+	}
+	return 0
+}
+
+func (x *WorkspaceInfo) GetCommittedNs() int64 {
+	if x != nil {
+		return x.CommittedNs
+	}
+	return 0
+}
+
+func (x *WorkspaceInfo) GetForkSource() *ForkSource {
+	if x != nil {
+		return x.ForkSource
+	}
+	return nil
+}
+
+// Since version 4. The generation that ForkWorkspace made a workspace from.
+type ForkSource struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// Its name at that time.
+	Workspace  string `protobuf:"bytes,2,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The fork's mark: its generation that was last merged into the source, or 0.
+	MergedGeneration uint64 `protobuf:"varint,4,opt,name=merged_generation,json=mergedGeneration,proto3" json:"merged_generation,omitempty"`
+	// The sorted globs whose reads the fork's commits have tracked. Its merges count each match as read.
+	TrackReads    []string `protobuf:"bytes,5,rep,name=track_reads,json=trackReads,proto3" json:"track_reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForkSource) Reset() {
+	*x = ForkSource{}
+	mi := &file_common_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForkSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForkSource) ProtoMessage() {}
+
+func (x *ForkSource) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForkSource.ProtoReflect.Descriptor instead.
+func (*ForkSource) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ForkSource) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *ForkSource) GetWorkspace() string {
+	if x != nil {
+		return x.Workspace
+	}
+	return ""
+}
+
+func (x *ForkSource) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ForkSource) GetMergedGeneration() uint64 {
+	if x != nil {
+		return x.MergedGeneration
+	}
+	return 0
+}
+
+func (x *ForkSource) GetTrackReads() []string {
+	if x != nil {
+		return x.TrackReads
+	}
+	return nil
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -936,7 +1136,7 @@ const file_common_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2\x1f.snapws.v1.Conflict.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa7\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x02\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x121\n" +
@@ -944,16 +1144,27 @@ const file_common_proto_rawDesc = "" +
 	"\tleader_id\x18\x04 \x01(\x04R\bleaderId\x121\n" +
 	"\x14committed_generation\x18\x05 \x01(\x04R\x13committedGeneration\x123\n" +
 	"\x15needs_acknowledgement\x18\x06 \x01(\bR\x14needsAcknowledgement\x128\n" +
-	"\x18concerns_earlier_request\x18\a \x01(\bR\x16concernsEarlierRequest\"\xa8\x01\n" +
+	"\x18concerns_earlier_request\x18\a \x01(\bR\x16concernsEarlierRequest\x12\"\n" +
+	"\ris_wrong_cell\x18. \x01(\bR\visWrongCell\"\xb6\x03\n" +
 	"\tPathRules\x12\x16\n" +
 	"\x06atomic\x18\x01 \x03(\tR\x06atomic\x12 \n" +
 	"\vregenerable\x18\x02 \x03(\tR\vregenerable\x12\x18\n" +
 	"\aexclude\x18\x03 \x03(\tR\aexclude\x12*\n" +
-	"\x05merge\x18\x04 \x03(\v2\x14.snapws.v1.MergeRuleR\x05merge\x12\x1b\n" +
-	"\tmax_bytes\x18\x14 \x01(\x03R\bmaxBytes\"3\n" +
+	"\x05merge\x18\x04 \x03(\v2\x14.snapws.v1.MergeRuleR\x05merge\x12\x1f\n" +
+	"\vtrack_reads\x18\x05 \x03(\tR\n" +
+	"trackReads\x12!\n" +
+	"\fgit_checkout\x18\x06 \x01(\tR\vgitCheckout\x12\x1d\n" +
+	"\n" +
+	"git_shared\x18\a \x03(\tR\tgitShared\x124\n" +
+	"\x16regenerable_if_ignored\x18\b \x03(\tR\x14regenerableIfIgnored\x12\x1b\n" +
+	"\tmax_bytes\x18\x14 \x01(\x03R\bmaxBytes\x128\n" +
+	"\x06labels\x18* \x03(\v2 .snapws.v1.PathRules.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"3\n" +
 	"\tMergeRule\x12\x12\n" +
 	"\x04glob\x18\x01 \x01(\tR\x04glob\x12\x12\n" +
-	"\x04mode\x18\x02 \x01(\tR\x04mode\"\xd0\x03\n" +
+	"\x04mode\x18\x02 \x01(\tR\x04mode\"\xd4\x04\n" +
 	"\x0eGenerationInfo\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -972,10 +1183,14 @@ const file_common_proto_rawDesc = "" +
 	"\x04tags\x18\n" +
 	" \x03(\tR\x04tags\x12!\n" +
 	"\fkeyed_digest\x18\v \x01(\fR\vkeyedDigest\x12=\n" +
-	"\x06labels\x18\x0f \x03(\v2%.snapws.v1.GenerationInfo.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\x0f \x03(\v2%.snapws.v1.GenerationInfo.LabelsEntryR\x06labels\x12#\n" +
+	"\rgeneration_id\x18\x1e \x01(\fR\fgenerationId\x12\x18\n" +
+	"\asubject\x18/ \x01(\tR\asubject\x12\x16\n" +
+	"\x06source\x182 \x01(\tR\x06source\x12+\n" +
+	"\x11source_generation\x183 \x01(\x04R\x10sourceGeneration\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8d\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x80\x04\n" +
 	"\rWorkspaceInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -989,7 +1204,26 @@ const file_common_proto_rawDesc = "" +
 	"\aroot_id\x18\a \x01(\fR\x06rootId\x12\x1d\n" +
 	"\n" +
 	"expires_ns\x18\x0f \x01(\x03R\texpiresNs\x12\x1b\n" +
-	"\tmax_bytes\x18\x14 \x01(\x03R\bmaxBytes*i\n" +
+	"\tmax_bytes\x18\x14 \x01(\x03R\bmaxBytes\x12<\n" +
+	"\x06labels\x18* \x03(\v2$.snapws.v1.WorkspaceInfo.LabelsEntryR\x06labels\x12\x1d\n" +
+	"\n" +
+	"created_ns\x18+ \x01(\x03R\tcreatedNs\x12!\n" +
+	"\fcommitted_ns\x18, \x01(\x03R\vcommittedNs\x126\n" +
+	"\vfork_source\x182 \x01(\v2\x15.snapws.v1.ForkSourceR\n" +
+	"forkSource\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbb\x01\n" +
+	"\n" +
+	"ForkSource\x12!\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x1c\n" +
+	"\tworkspace\x18\x02 \x01(\tR\tworkspace\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12+\n" +
+	"\x11merged_generation\x18\x04 \x01(\x04R\x10mergedGeneration\x12\x1f\n" +
+	"\vtrack_reads\x18\x05 \x03(\tR\n" +
+	"trackReads*i\n" +
 	"\tEntryKind\x12\x15\n" +
 	"\x11ENTRY_KIND_ABSENT\x10\x00\x12\x13\n" +
 	"\x0fENTRY_KIND_FILE\x10\x01\x12\x18\n" +
@@ -1009,7 +1243,7 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_common_proto_goTypes = []any{
 	(EntryKind)(0),         // 0: snapws.v1.EntryKind
 	(*Entry)(nil),          // 1: snapws.v1.Entry
@@ -1022,21 +1256,27 @@ var file_common_proto_goTypes = []any{
 	(*MergeRule)(nil),      // 8: snapws.v1.MergeRule
 	(*GenerationInfo)(nil), // 9: snapws.v1.GenerationInfo
 	(*WorkspaceInfo)(nil),  // 10: snapws.v1.WorkspaceInfo
-	nil,                    // 11: snapws.v1.Conflict.LabelsEntry
-	nil,                    // 12: snapws.v1.GenerationInfo.LabelsEntry
+	(*ForkSource)(nil),     // 11: snapws.v1.ForkSource
+	nil,                    // 12: snapws.v1.Conflict.LabelsEntry
+	nil,                    // 13: snapws.v1.PathRules.LabelsEntry
+	nil,                    // 14: snapws.v1.GenerationInfo.LabelsEntry
+	nil,                    // 15: snapws.v1.WorkspaceInfo.LabelsEntry
 }
 var file_common_proto_depIdxs = []int32{
 	0,  // 0: snapws.v1.Entry.kind:type_name -> snapws.v1.EntryKind
-	11, // 1: snapws.v1.Conflict.labels:type_name -> snapws.v1.Conflict.LabelsEntry
+	12, // 1: snapws.v1.Conflict.labels:type_name -> snapws.v1.Conflict.LabelsEntry
 	5,  // 2: snapws.v1.Error.conflicts:type_name -> snapws.v1.Conflict
 	8,  // 3: snapws.v1.PathRules.merge:type_name -> snapws.v1.MergeRule
-	12, // 4: snapws.v1.GenerationInfo.labels:type_name -> snapws.v1.GenerationInfo.LabelsEntry
-	7,  // 5: snapws.v1.WorkspaceInfo.rules:type_name -> snapws.v1.PathRules
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 4: snapws.v1.PathRules.labels:type_name -> snapws.v1.PathRules.LabelsEntry
+	14, // 5: snapws.v1.GenerationInfo.labels:type_name -> snapws.v1.GenerationInfo.LabelsEntry
+	7,  // 6: snapws.v1.WorkspaceInfo.rules:type_name -> snapws.v1.PathRules
+	15, // 7: snapws.v1.WorkspaceInfo.labels:type_name -> snapws.v1.WorkspaceInfo.LabelsEntry
+	11, // 8: snapws.v1.WorkspaceInfo.fork_source:type_name -> snapws.v1.ForkSource
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -1050,7 +1290,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

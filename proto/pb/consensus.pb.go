@@ -33,27 +33,38 @@ const (
 	MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_REMOVE       MembershipChangeKind = 5
 	// Removes a member that was declared lost, whatever zone layout results.
 	MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_REMOVE_LOST MembershipChangeKind = 6
+	// These set and clear Configuration.demoted_id. Since version 4.
+	MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_DEMOTE    MembershipChangeKind = 7
+	MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_REINSTATE MembershipChangeKind = 8
+	// Makes a leaving member an ordinary voter again. Since version 4.
+	MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_CANCEL_REMOVAL MembershipChangeKind = 20
 )
 
 // Enum value maps for MembershipChangeKind.
 var (
 	MembershipChangeKind_name = map[int32]string{
-		0: "MEMBERSHIP_CHANGE_KIND_UNSPECIFIED",
-		1: "MEMBERSHIP_CHANGE_KIND_REJOIN",
-		2: "MEMBERSHIP_CHANGE_KIND_ADD",
-		3: "MEMBERSHIP_CHANGE_KIND_PROMOTE",
-		4: "MEMBERSHIP_CHANGE_KIND_MARK_LEAVING",
-		5: "MEMBERSHIP_CHANGE_KIND_REMOVE",
-		6: "MEMBERSHIP_CHANGE_KIND_REMOVE_LOST",
+		0:  "MEMBERSHIP_CHANGE_KIND_UNSPECIFIED",
+		1:  "MEMBERSHIP_CHANGE_KIND_REJOIN",
+		2:  "MEMBERSHIP_CHANGE_KIND_ADD",
+		3:  "MEMBERSHIP_CHANGE_KIND_PROMOTE",
+		4:  "MEMBERSHIP_CHANGE_KIND_MARK_LEAVING",
+		5:  "MEMBERSHIP_CHANGE_KIND_REMOVE",
+		6:  "MEMBERSHIP_CHANGE_KIND_REMOVE_LOST",
+		7:  "MEMBERSHIP_CHANGE_KIND_DEMOTE",
+		8:  "MEMBERSHIP_CHANGE_KIND_REINSTATE",
+		20: "MEMBERSHIP_CHANGE_KIND_CANCEL_REMOVAL",
 	}
 	MembershipChangeKind_value = map[string]int32{
-		"MEMBERSHIP_CHANGE_KIND_UNSPECIFIED":  0,
-		"MEMBERSHIP_CHANGE_KIND_REJOIN":       1,
-		"MEMBERSHIP_CHANGE_KIND_ADD":          2,
-		"MEMBERSHIP_CHANGE_KIND_PROMOTE":      3,
-		"MEMBERSHIP_CHANGE_KIND_MARK_LEAVING": 4,
-		"MEMBERSHIP_CHANGE_KIND_REMOVE":       5,
-		"MEMBERSHIP_CHANGE_KIND_REMOVE_LOST":  6,
+		"MEMBERSHIP_CHANGE_KIND_UNSPECIFIED":    0,
+		"MEMBERSHIP_CHANGE_KIND_REJOIN":         1,
+		"MEMBERSHIP_CHANGE_KIND_ADD":            2,
+		"MEMBERSHIP_CHANGE_KIND_PROMOTE":        3,
+		"MEMBERSHIP_CHANGE_KIND_MARK_LEAVING":   4,
+		"MEMBERSHIP_CHANGE_KIND_REMOVE":         5,
+		"MEMBERSHIP_CHANGE_KIND_REMOVE_LOST":    6,
+		"MEMBERSHIP_CHANGE_KIND_DEMOTE":         7,
+		"MEMBERSHIP_CHANGE_KIND_REINSTATE":      8,
+		"MEMBERSHIP_CHANGE_KIND_CANCEL_REMOVAL": 20,
 	}
 )
 
@@ -144,7 +155,9 @@ type Configuration struct {
 	Position   *LogPosition `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Membership *Membership  `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
 	// IDs of former members, which are never reused.
-	RemovedIds    []uint64 `protobuf:"varint,3,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
+	RemovedIds []uint64 `protobuf:"varint,3,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
+	// The voter whose acknowledgements and votes do not count, or 0. Since version 4.
+	DemotedId     uint64 `protobuf:"varint,4,opt,name=demoted_id,json=demotedId,proto3" json:"demoted_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +211,13 @@ func (x *Configuration) GetRemovedIds() []uint64 {
 		return x.RemovedIds
 	}
 	return nil
+}
+
+func (x *Configuration) GetDemotedId() uint64 {
+	if x != nil {
+		return x.DemotedId
+	}
+	return 0
 }
 
 // KnownConfiguration is the newest configuration that a node has applied or heard of.
@@ -342,8 +362,10 @@ type LogState struct {
 	Vote    uint64                 `protobuf:"varint,3,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit  uint64                 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The log holds the entries after `compacted`, up to and including `last`.
-	Compacted     *LogPosition `protobuf:"bytes,5,opt,name=compacted,proto3" json:"compacted,omitempty"`
-	Last          *LogPosition `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
+	Compacted *LogPosition `protobuf:"bytes,5,opt,name=compacted,proto3" json:"compacted,omitempty"`
+	Last      *LogPosition `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
+	// Set from a boot without a usable log until the member has caught up.
+	IsIncomplete  bool `protobuf:"varint,7,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +442,13 @@ func (x *LogState) GetLast() *LogPosition {
 	return nil
 }
 
+func (x *LogState) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 // AppliedState is written atomically with every batch of state machine rows.
 type AppliedState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -487,8 +516,12 @@ type MembershipChange struct {
 	Kind           MembershipChangeKind   `protobuf:"varint,1,opt,name=kind,proto3,enum=snapws.v1.MembershipChangeKind" json:"kind,omitempty"`
 	Member         *Member                `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
 	PreviousBootId uint64                 `protobuf:"varint,3,opt,name=previous_boot_id,json=previousBootId,proto3" json:"previous_boot_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For REMOVE_LOST, the random boot ID of its proposer, which goes into the cluster epoch. Since version 4.
+	Nonce uint64 `protobuf:"varint,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// For MARK_LEAVING and REMOVE: the member does not run, so the zone rule does not count on it. Since version 4.
+	IsMemberDown  bool `protobuf:"varint,20,opt,name=is_member_down,json=isMemberDown,proto3" json:"is_member_down,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MembershipChange) Reset() {
@@ -540,6 +573,20 @@ func (x *MembershipChange) GetPreviousBootId() uint64 {
 		return x.PreviousBootId
 	}
 	return 0
+}
+
+func (x *MembershipChange) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *MembershipChange) GetIsMemberDown() bool {
+	if x != nil {
+		return x.IsMemberDown
+	}
+	return false
 }
 
 // PendingPromotion is a promotion in a node's log that the node has not applied.
@@ -603,18 +650,83 @@ func (x *PendingPromotion) GetIsCommitted() bool {
 	return false
 }
 
+// PendingChange is a membership change in a node's log that the node has not applied.
+type PendingChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Kind          MembershipChangeKind   `protobuf:"varint,2,opt,name=kind,proto3,enum=snapws.v1.MembershipChangeKind" json:"kind,omitempty"`
+	MemberId      uint64                 `protobuf:"varint,3,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingChange) Reset() {
+	*x = PendingChange{}
+	mi := &file_consensus_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingChange) ProtoMessage() {}
+
+func (x *PendingChange) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingChange.ProtoReflect.Descriptor instead.
+func (*PendingChange) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PendingChange) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PendingChange) GetKind() MembershipChangeKind {
+	if x != nil {
+		return x.Kind
+	}
+	return MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_UNSPECIFIED
+}
+
+func (x *PendingChange) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
 // RecoveryPoll asks a member for a RecoveryReport.
 type RecoveryPoll struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Known         *KnownConfiguration    `protobuf:"bytes,2,opt,name=known,proto3" json:"known,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Known *KnownConfiguration    `protobuf:"bytes,2,opt,name=known,proto3" json:"known,omitempty"`
+	// The voters without whose responses the sender cannot start.
+	AwaitedIds []uint64 `protobuf:"varint,3,rep,packed,name=awaited_ids,json=awaitedIds,proto3" json:"awaited_ids,omitempty"`
+	// The sender may finish this poll without these voters. A receiver without a leader first fences their current terms.
+	OmittedIds    []uint64 `protobuf:"varint,4,rep,packed,name=omitted_ids,json=omittedIds,proto3" json:"omitted_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryPoll) Reset() {
 	*x = RecoveryPoll{}
-	mi := &file_consensus_proto_msgTypes[8]
+	mi := &file_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +738,7 @@ func (x *RecoveryPoll) String() string {
 func (*RecoveryPoll) ProtoMessage() {}
 
 func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[8]
+	mi := &file_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +751,7 @@ func (x *RecoveryPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPoll.ProtoReflect.Descriptor instead.
 func (*RecoveryPoll) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{8}
+	return file_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoveryPoll) GetNonce() uint64 {
@@ -656,6 +768,20 @@ func (x *RecoveryPoll) GetKnown() *KnownConfiguration {
 	return nil
 }
 
+func (x *RecoveryPoll) GetAwaitedIds() []uint64 {
+	if x != nil {
+		return x.AwaitedIds
+	}
+	return nil
+}
+
+func (x *RecoveryPoll) GetOmittedIds() []uint64 {
+	if x != nil {
+		return x.OmittedIds
+	}
+	return nil
+}
+
 type RecoveryReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The poll's nonce, or 0 in an unsolicited report.
@@ -667,14 +793,22 @@ type RecoveryReport struct {
 	Promotions []*PendingPromotion `protobuf:"bytes,6,rep,name=promotions,proto3" json:"promotions,omitempty"`
 	IsLeader   bool                `protobuf:"varint,7,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// The receiver's boot ID in the sender's applied membership.
-	RecordedBootId uint64 `protobuf:"varint,8,opt,name=recorded_boot_id,json=recordedBootId,proto3" json:"recorded_boot_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	RecordedBootId uint64           `protobuf:"varint,8,opt,name=recorded_boot_id,json=recordedBootId,proto3" json:"recorded_boot_id,omitempty"`
+	PendingChanges []*PendingChange `protobuf:"bytes,9,rep,name=pending_changes,json=pendingChanges,proto3" json:"pending_changes,omitempty"`
+	// The sender's vote in term. Release 53cc2b5 omits it.
+	Vote      *uint64 `protobuf:"varint,10,opt,name=vote,proto3,oneof" json:"vote,omitempty"`
+	HasLeader bool    `protobuf:"varint,11,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	// LogState.is_incomplete.
+	IsLogIncomplete bool `protobuf:"varint,12,opt,name=is_log_incomplete,json=isLogIncomplete,proto3" json:"is_log_incomplete,omitempty"`
+	// The sender's --max-stale-disks, if that is set.
+	MaxStaleDisks *uint32 `protobuf:"varint,13,opt,name=max_stale_disks,json=maxStaleDisks,proto3,oneof" json:"max_stale_disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_consensus_proto_msgTypes[9]
+	mi := &file_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +820,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[9]
+	mi := &file_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +833,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{9}
+	return file_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryReport) GetNonce() uint64 {
@@ -758,6 +892,41 @@ func (x *RecoveryReport) GetRecordedBootId() uint64 {
 	return 0
 }
 
+func (x *RecoveryReport) GetPendingChanges() []*PendingChange {
+	if x != nil {
+		return x.PendingChanges
+	}
+	return nil
+}
+
+func (x *RecoveryReport) GetVote() uint64 {
+	if x != nil && x.Vote != nil {
+		return *x.Vote
+	}
+	return 0
+}
+
+func (x *RecoveryReport) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
+}
+
+func (x *RecoveryReport) GetIsLogIncomplete() bool {
+	if x != nil {
+		return x.IsLogIncomplete
+	}
+	return false
+}
+
+func (x *RecoveryReport) GetMaxStaleDisks() uint32 {
+	if x != nil && x.MaxStaleDisks != nil {
+		return *x.MaxStaleDisks
+	}
+	return 0
+}
+
 // ConsensusControl is a message between members that is not part of Raft.
 type ConsensusControl struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -776,7 +945,7 @@ type ConsensusControl struct {
 
 func (x *ConsensusControl) Reset() {
 	*x = ConsensusControl{}
-	mi := &file_consensus_proto_msgTypes[10]
+	mi := &file_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +957,7 @@ func (x *ConsensusControl) String() string {
 func (*ConsensusControl) ProtoMessage() {}
 
 func (x *ConsensusControl) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[10]
+	mi := &file_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +970,7 @@ func (x *ConsensusControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusControl.ProtoReflect.Descriptor instead.
 func (*ConsensusControl) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConsensusControl) GetKind() isConsensusControl_Kind {
@@ -924,7 +1093,7 @@ type SnapshotProgress struct {
 
 func (x *SnapshotProgress) Reset() {
 	*x = SnapshotProgress{}
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1105,7 @@ func (x *SnapshotProgress) String() string {
 func (*SnapshotProgress) ProtoMessage() {}
 
 func (x *SnapshotProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[11]
+	mi := &file_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1118,7 @@ func (x *SnapshotProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProgress.ProtoReflect.Descriptor instead.
 func (*SnapshotProgress) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotProgress) GetVersion() uint32 {
@@ -1001,14 +1170,16 @@ const file_consensus_proto_rawDesc = "" +
 	"\x0fconsensus.proto\x12\tsnapws.v1\x1a\rcluster.proto\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9b\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xba\x01\n" +
 	"\rConfiguration\x122\n" +
 	"\bposition\x18\x01 \x01(\v2\x16.snapws.v1.LogPositionR\bposition\x125\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x15.snapws.v1.MembershipR\n" +
 	"membership\x12\x1f\n" +
 	"\vremoved_ids\x18\x03 \x03(\x04R\n" +
-	"removedIds\"o\n" +
+	"removedIds\x12\x1d\n" +
+	"\n" +
+	"demoted_id\x18\x04 \x01(\x04R\tdemotedId\"o\n" +
 	"\x12KnownConfiguration\x12>\n" +
 	"\rconfiguration\x18\x01 \x01(\v2\x18.snapws.v1.ConfigurationR\rconfiguration\x12\x19\n" +
 	"\blost_ids\x18\x02 \x03(\x04R\alostIds\"\xd3\x01\n" +
@@ -1018,29 +1189,40 @@ const file_consensus_proto_rawDesc = "" +
 	"\x05known\x18\x03 \x01(\v2\x1d.snapws.v1.KnownConfigurationR\x05known\x12(\n" +
 	"\x10declared_time_ns\x18\x04 \x01(\x03R\x0edeclaredTimeNs\x12\x1f\n" +
 	"\bchecksum\x18\x0f \x01(\aH\x00R\bchecksum\x88\x01\x01B\v\n" +
-	"\t_checksum\"\xc6\x01\n" +
+	"\t_checksum\"\xeb\x01\n" +
 	"\bLogState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x03 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x124\n" +
 	"\tcompacted\x18\x05 \x01(\v2\x16.snapws.v1.LogPositionR\tcompacted\x12*\n" +
-	"\x04last\x18\x06 \x01(\v2\x16.snapws.v1.LogPositionR\x04last\"\x9c\x01\n" +
+	"\x04last\x18\x06 \x01(\v2\x16.snapws.v1.LogPositionR\x04last\x12#\n" +
+	"\ris_incomplete\x18\a \x01(\bR\fisIncomplete\"\x9c\x01\n" +
 	"\fAppliedState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x122\n" +
 	"\bposition\x18\x02 \x01(\v2\x16.snapws.v1.LogPositionR\bposition\x12>\n" +
-	"\rconfiguration\x18\x03 \x01(\v2\x18.snapws.v1.ConfigurationR\rconfiguration\"\x9c\x01\n" +
+	"\rconfiguration\x18\x03 \x01(\v2\x18.snapws.v1.ConfigurationR\rconfiguration\"\xd8\x01\n" +
 	"\x10MembershipChange\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.snapws.v1.MembershipChangeKindR\x04kind\x12)\n" +
 	"\x06member\x18\x02 \x01(\v2\x11.snapws.v1.MemberR\x06member\x12(\n" +
-	"\x10previous_boot_id\x18\x03 \x01(\x04R\x0epreviousBootId\"v\n" +
+	"\x10previous_boot_id\x18\x03 \x01(\x04R\x0epreviousBootId\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\x12$\n" +
+	"\x0eis_member_down\x18\x14 \x01(\bR\fisMemberDown\"v\n" +
 	"\x10PendingPromotion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12)\n" +
 	"\x06member\x18\x02 \x01(\v2\x11.snapws.v1.MemberR\x06member\x12!\n" +
-	"\fis_committed\x18\x03 \x01(\bR\visCommitted\"Y\n" +
+	"\fis_committed\x18\x03 \x01(\bR\visCommitted\"w\n" +
+	"\rPendingChange\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x123\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1f.snapws.v1.MembershipChangeKindR\x04kind\x12\x1b\n" +
+	"\tmember_id\x18\x03 \x01(\x04R\bmemberId\"\x9b\x01\n" +
 	"\fRecoveryPoll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x123\n" +
-	"\x05known\x18\x02 \x01(\v2\x1d.snapws.v1.KnownConfigurationR\x05known\"\xd1\x02\n" +
+	"\x05known\x18\x02 \x01(\v2\x1d.snapws.v1.KnownConfigurationR\x05known\x12\x1f\n" +
+	"\vawaited_ids\x18\x03 \x03(\x04R\n" +
+	"awaitedIds\x12\x1f\n" +
+	"\vomitted_ids\x18\x04 \x03(\x04R\n" +
+	"omittedIds\"\xc2\x04\n" +
 	"\x0eRecoveryReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12*\n" +
@@ -1051,7 +1233,16 @@ const file_consensus_proto_rawDesc = "" +
 	"promotions\x18\x06 \x03(\v2\x1b.snapws.v1.PendingPromotionR\n" +
 	"promotions\x12\x1b\n" +
 	"\tis_leader\x18\a \x01(\bR\bisLeader\x12(\n" +
-	"\x10recorded_boot_id\x18\b \x01(\x04R\x0erecordedBootId\"\x96\x02\n" +
+	"\x10recorded_boot_id\x18\b \x01(\x04R\x0erecordedBootId\x12A\n" +
+	"\x0fpending_changes\x18\t \x03(\v2\x18.snapws.v1.PendingChangeR\x0ependingChanges\x12\x17\n" +
+	"\x04vote\x18\n" +
+	" \x01(\x04H\x00R\x04vote\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\v \x01(\bR\thasLeader\x12*\n" +
+	"\x11is_log_incomplete\x18\f \x01(\bR\x0fisLogIncomplete\x12+\n" +
+	"\x0fmax_stale_disks\x18\r \x01(\rH\x01R\rmaxStaleDisks\x88\x01\x01B\a\n" +
+	"\x05_voteB\x12\n" +
+	"\x10_max_stale_disks\"\x96\x02\n" +
 	"\x10ConsensusControl\x12\x1e\n" +
 	"\tchallenge\x18\x01 \x01(\x04H\x00R\tchallenge\x12\x16\n" +
 	"\x05proof\x18\x02 \x01(\x04H\x00R\x05proof\x12-\n" +
@@ -1068,7 +1259,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x01(\v2\x17.snapws.v1.AppliedStateR\aapplied\x12\x1f\n" +
 	"\vtable_count\x18\x05 \x01(\rR\n" +
 	"tableCount\x12\x19\n" +
-	"\bnext_key\x18\x06 \x01(\fR\anextKey*\x99\x02\n" +
+	"\bnext_key\x18\x06 \x01(\fR\anextKey*\x8d\x03\n" +
 	"\x14MembershipChangeKind\x12&\n" +
 	"\"MEMBERSHIP_CHANGE_KIND_UNSPECIFIED\x10\x00\x12!\n" +
 	"\x1dMEMBERSHIP_CHANGE_KIND_REJOIN\x10\x01\x12\x1e\n" +
@@ -1076,7 +1267,10 @@ const file_consensus_proto_rawDesc = "" +
 	"\x1eMEMBERSHIP_CHANGE_KIND_PROMOTE\x10\x03\x12'\n" +
 	"#MEMBERSHIP_CHANGE_KIND_MARK_LEAVING\x10\x04\x12!\n" +
 	"\x1dMEMBERSHIP_CHANGE_KIND_REMOVE\x10\x05\x12&\n" +
-	"\"MEMBERSHIP_CHANGE_KIND_REMOVE_LOST\x10\x06B&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
+	"\"MEMBERSHIP_CHANGE_KIND_REMOVE_LOST\x10\x06\x12!\n" +
+	"\x1dMEMBERSHIP_CHANGE_KIND_DEMOTE\x10\a\x12$\n" +
+	" MEMBERSHIP_CHANGE_KIND_REINSTATE\x10\b\x12)\n" +
+	"%MEMBERSHIP_CHANGE_KIND_CANCEL_REMOVAL\x10\x14B&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
 	file_consensus_proto_rawDescOnce sync.Once
@@ -1091,7 +1285,7 @@ func file_consensus_proto_rawDescGZIP() []byte {
 }
 
 var file_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_consensus_proto_goTypes = []any{
 	(MembershipChangeKind)(0),  // 0: snapws.v1.MembershipChangeKind
 	(*LogPosition)(nil),        // 1: snapws.v1.LogPosition
@@ -1102,16 +1296,17 @@ var file_consensus_proto_goTypes = []any{
 	(*AppliedState)(nil),       // 6: snapws.v1.AppliedState
 	(*MembershipChange)(nil),   // 7: snapws.v1.MembershipChange
 	(*PendingPromotion)(nil),   // 8: snapws.v1.PendingPromotion
-	(*RecoveryPoll)(nil),       // 9: snapws.v1.RecoveryPoll
-	(*RecoveryReport)(nil),     // 10: snapws.v1.RecoveryReport
-	(*ConsensusControl)(nil),   // 11: snapws.v1.ConsensusControl
-	(*SnapshotProgress)(nil),   // 12: snapws.v1.SnapshotProgress
-	(*Membership)(nil),         // 13: snapws.v1.Membership
-	(*Member)(nil),             // 14: snapws.v1.Member
+	(*PendingChange)(nil),      // 9: snapws.v1.PendingChange
+	(*RecoveryPoll)(nil),       // 10: snapws.v1.RecoveryPoll
+	(*RecoveryReport)(nil),     // 11: snapws.v1.RecoveryReport
+	(*ConsensusControl)(nil),   // 12: snapws.v1.ConsensusControl
+	(*SnapshotProgress)(nil),   // 13: snapws.v1.SnapshotProgress
+	(*Membership)(nil),         // 14: snapws.v1.Membership
+	(*Member)(nil),             // 15: snapws.v1.Member
 }
 var file_consensus_proto_depIdxs = []int32{
 	1,  // 0: snapws.v1.Configuration.position:type_name -> snapws.v1.LogPosition
-	13, // 1: snapws.v1.Configuration.membership:type_name -> snapws.v1.Membership
+	14, // 1: snapws.v1.Configuration.membership:type_name -> snapws.v1.Membership
 	2,  // 2: snapws.v1.KnownConfiguration.configuration:type_name -> snapws.v1.Configuration
 	3,  // 3: snapws.v1.ConsensusIdentity.known:type_name -> snapws.v1.KnownConfiguration
 	1,  // 4: snapws.v1.LogState.compacted:type_name -> snapws.v1.LogPosition
@@ -1119,21 +1314,23 @@ var file_consensus_proto_depIdxs = []int32{
 	1,  // 6: snapws.v1.AppliedState.position:type_name -> snapws.v1.LogPosition
 	2,  // 7: snapws.v1.AppliedState.configuration:type_name -> snapws.v1.Configuration
 	0,  // 8: snapws.v1.MembershipChange.kind:type_name -> snapws.v1.MembershipChangeKind
-	14, // 9: snapws.v1.MembershipChange.member:type_name -> snapws.v1.Member
-	14, // 10: snapws.v1.PendingPromotion.member:type_name -> snapws.v1.Member
-	3,  // 11: snapws.v1.RecoveryPoll.known:type_name -> snapws.v1.KnownConfiguration
-	1,  // 12: snapws.v1.RecoveryReport.last:type_name -> snapws.v1.LogPosition
-	1,  // 13: snapws.v1.RecoveryReport.applied:type_name -> snapws.v1.LogPosition
-	3,  // 14: snapws.v1.RecoveryReport.known:type_name -> snapws.v1.KnownConfiguration
-	8,  // 15: snapws.v1.RecoveryReport.promotions:type_name -> snapws.v1.PendingPromotion
-	9,  // 16: snapws.v1.ConsensusControl.poll:type_name -> snapws.v1.RecoveryPoll
-	10, // 17: snapws.v1.ConsensusControl.report:type_name -> snapws.v1.RecoveryReport
-	6,  // 18: snapws.v1.SnapshotProgress.applied:type_name -> snapws.v1.AppliedState
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 9: snapws.v1.MembershipChange.member:type_name -> snapws.v1.Member
+	15, // 10: snapws.v1.PendingPromotion.member:type_name -> snapws.v1.Member
+	0,  // 11: snapws.v1.PendingChange.kind:type_name -> snapws.v1.MembershipChangeKind
+	3,  // 12: snapws.v1.RecoveryPoll.known:type_name -> snapws.v1.KnownConfiguration
+	1,  // 13: snapws.v1.RecoveryReport.last:type_name -> snapws.v1.LogPosition
+	1,  // 14: snapws.v1.RecoveryReport.applied:type_name -> snapws.v1.LogPosition
+	3,  // 15: snapws.v1.RecoveryReport.known:type_name -> snapws.v1.KnownConfiguration
+	8,  // 16: snapws.v1.RecoveryReport.promotions:type_name -> snapws.v1.PendingPromotion
+	9,  // 17: snapws.v1.RecoveryReport.pending_changes:type_name -> snapws.v1.PendingChange
+	10, // 18: snapws.v1.ConsensusControl.poll:type_name -> snapws.v1.RecoveryPoll
+	11, // 19: snapws.v1.ConsensusControl.report:type_name -> snapws.v1.RecoveryReport
+	6,  // 20: snapws.v1.SnapshotProgress.applied:type_name -> snapws.v1.AppliedState
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }
@@ -1143,7 +1340,8 @@ func file_consensus_proto_init() {
 	}
 	file_cluster_proto_init()
 	file_consensus_proto_msgTypes[3].OneofWrappers = []any{}
-	file_consensus_proto_msgTypes[10].OneofWrappers = []any{
+	file_consensus_proto_msgTypes[10].OneofWrappers = []any{}
+	file_consensus_proto_msgTypes[11].OneofWrappers = []any{
 		(*ConsensusControl_Challenge)(nil),
 		(*ConsensusControl_Proof)(nil),
 		(*ConsensusControl_Poll)(nil),
@@ -1157,7 +1355,7 @@ func file_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_proto_rawDesc), len(file_consensus_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -193,7 +193,9 @@ type DeviceEvent struct {
 	//	*DeviceEvent_Miss
 	//	*DeviceEvent_RemovedId
 	//	*DeviceEvent_CompleteId
-	Event         isDeviceEvent_Event `protobuf_oneof:"event"`
+	Event isDeviceEvent_Event `protobuf_oneof:"event"`
+	// With ready: the death of one process of the server fails no read.
+	HasStandby    bool `protobuf:"varint,7,opt,name=has_standby,json=hasStandby,proto3" json:"has_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +289,13 @@ func (x *DeviceEvent) GetCompleteId() []byte {
 		}
 	}
 	return nil
+}
+
+func (x *DeviceEvent) GetHasStandby() bool {
+	if x != nil {
+		return x.HasStandby
+	}
+	return false
 }
 
 type isDeviceEvent_Event interface {
@@ -525,6 +534,300 @@ func (x *SegmentPlan) GetSizes() []uint32 {
 	return nil
 }
 
+// From a server to its standby, which runs the same executable.
+type StandbyRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The segment that change concerns. With instance, the last ID that was assigned.
+	NodeId uint64 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Types that are valid to be assigned to Change:
+	//
+	//	*StandbyRecord_Instance
+	//	*StandbyRecord_IsSynchronized
+	//	*StandbyRecord_ReadTimeoutNs
+	//	*StandbyRecord_HasExecutor
+	//	*StandbyRecord_Added
+	//	*StandbyRecord_Filled
+	//	*StandbyRecord_IsRetained
+	//	*StandbyRecord_OpenedHandle
+	//	*StandbyRecord_ReleasedHandle
+	//	*StandbyRecord_IsRemoved
+	//	*StandbyRecord_HoldMount
+	Change        isStandbyRecord_Change `protobuf_oneof:"change"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandbyRecord) Reset() {
+	*x = StandbyRecord{}
+	mi := &file_device_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyRecord) ProtoMessage() {}
+
+func (x *StandbyRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_device_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyRecord.ProtoReflect.Descriptor instead.
+func (*StandbyRecord) Descriptor() ([]byte, []int) {
+	return file_device_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StandbyRecord) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *StandbyRecord) GetChange() isStandbyRecord_Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *StandbyRecord) GetInstance() *StandbyInstance {
+	if x != nil {
+		if x, ok := x.Change.(*StandbyRecord_Instance); ok {
+			return x.Instance
+		}
+	}
+	return nil
+}
+
+func (x *StandbyRecord) GetIsSynchronized() bool {
+	if x != nil {
+		if x, ok := x.Change.(*StandbyRecord_IsSynchronized); ok {
+			return x.IsSynchronized
+		}
+	}
+	return false
+}
+
+func (x *StandbyRecord) GetReadTimeoutNs() int64 {
+	if x != nil {
+		if x, ok := x.Change.(*StandbyRecord_ReadTimeoutNs); ok {
+			return x.ReadTimeoutNs
+		}
+	}
+	return 0
+}
+
+func (x *StandbyRecord) GetHasExecutor() bool {
+	if x != nil {
+		if x, ok := x.Change.(*StandbyRecord_HasExecutor); ok {
+			return x.HasExecutor
+		}
+	}
+	return false
+}
+
+func (x *StandbyRecord) GetAdded() *DeviceSegment {
+	if x != nil {
+		if x, ok := x.Change.(*StandbyRecord_Added); ok {
+			return x.Added
+		}
+	}
+	return nil
+}
+
+func (x *StandbyRecord) GetFilled() *DeviceRange {
+	if x != nil {
+		if x, ok := x.Change.(*StandbyRecord_Filled); ok {
+			return x.Filled
+		}
+	}
+	return nil
+}
+
+func (x *StandbyRecord) GetIsRetained() bool {
+	if x != nil {
+		if x, ok := x.Change.(*StandbyRecord_IsRetained); ok {
+			return x.IsRetained
+		}
+	}
+	return false
+}
+
+func (x *StandbyRecord) GetOpenedHandle() uint64 {
+	if x != nil {
+		if x, ok := x.Change.(*StandbyRecord_OpenedHandle); ok {
+			return x.OpenedHandle
+		}
+	}
+	return 0
+}
+
+func (x *StandbyRecord) GetReleasedHandle() uint64 {
+	if x != nil {
+		if x, ok := x.Change.(*StandbyRecord_ReleasedHandle); ok {
+			return x.ReleasedHandle
+		}
+	}
+	return 0
+}
+
+func (x *StandbyRecord) GetIsRemoved() bool {
+	if x != nil {
+		if x, ok := x.Change.(*StandbyRecord_IsRemoved); ok {
+			return x.IsRemoved
+		}
+	}
+	return false
+}
+
+func (x *StandbyRecord) GetHoldMount() bool {
+	if x != nil {
+		if x, ok := x.Change.(*StandbyRecord_HoldMount); ok {
+			return x.HoldMount
+		}
+	}
+	return false
+}
+
+type isStandbyRecord_Change interface {
+	isStandbyRecord_Change()
+}
+
+type StandbyRecord_Instance struct {
+	// With the descriptors of /dev/fuse, the file system's root, the lock and the listener.
+	Instance *StandbyInstance `protobuf:"bytes,2,opt,name=instance,proto3,oneof"`
+}
+
+type StandbyRecord_IsSynchronized struct {
+	// The standby has the whole state from here on.
+	IsSynchronized bool `protobuf:"varint,3,opt,name=is_synchronized,json=isSynchronized,proto3,oneof"`
+}
+
+type StandbyRecord_ReadTimeoutNs struct {
+	ReadTimeoutNs int64 `protobuf:"varint,4,opt,name=read_timeout_ns,json=readTimeoutNs,proto3,oneof"`
+}
+
+type StandbyRecord_HasExecutor struct {
+	// If true, with the descriptor of the executor's connection.
+	HasExecutor bool `protobuf:"varint,5,opt,name=has_executor,json=hasExecutor,proto3,oneof"`
+}
+
+type StandbyRecord_Added struct {
+	// With the descriptors of the segment's file and plan.
+	Added *DeviceSegment `protobuf:"bytes,6,opt,name=added,proto3,oneof"`
+}
+
+type StandbyRecord_Filled struct {
+	Filled *DeviceRange `protobuf:"bytes,7,opt,name=filled,proto3,oneof"`
+}
+
+type StandbyRecord_IsRetained struct {
+	IsRetained bool `protobuf:"varint,8,opt,name=is_retained,json=isRetained,proto3,oneof"`
+}
+
+type StandbyRecord_OpenedHandle struct {
+	OpenedHandle uint64 `protobuf:"varint,9,opt,name=opened_handle,json=openedHandle,proto3,oneof"`
+}
+
+type StandbyRecord_ReleasedHandle struct {
+	ReleasedHandle uint64 `protobuf:"varint,10,opt,name=released_handle,json=releasedHandle,proto3,oneof"`
+}
+
+type StandbyRecord_IsRemoved struct {
+	IsRemoved bool `protobuf:"varint,11,opt,name=is_removed,json=isRemoved,proto3,oneof"`
+}
+
+type StandbyRecord_HoldMount struct {
+	// If true, with the descriptor of an ending mount. False closes the mounts that are held.
+	HoldMount bool `protobuf:"varint,12,opt,name=hold_mount,json=holdMount,proto3,oneof"`
+}
+
+func (*StandbyRecord_Instance) isStandbyRecord_Change() {}
+
+func (*StandbyRecord_IsSynchronized) isStandbyRecord_Change() {}
+
+func (*StandbyRecord_ReadTimeoutNs) isStandbyRecord_Change() {}
+
+func (*StandbyRecord_HasExecutor) isStandbyRecord_Change() {}
+
+func (*StandbyRecord_Added) isStandbyRecord_Change() {}
+
+func (*StandbyRecord_Filled) isStandbyRecord_Change() {}
+
+func (*StandbyRecord_IsRetained) isStandbyRecord_Change() {}
+
+func (*StandbyRecord_OpenedHandle) isStandbyRecord_Change() {}
+
+func (*StandbyRecord_ReleasedHandle) isStandbyRecord_Change() {}
+
+func (*StandbyRecord_IsRemoved) isStandbyRecord_Change() {}
+
+func (*StandbyRecord_HoldMount) isStandbyRecord_Change() {}
+
+type StandbyInstance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The kernel's FUSE_INIT request.
+	InitRequest   []byte `protobuf:"bytes,2,opt,name=init_request,json=initRequest,proto3" json:"init_request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandbyInstance) Reset() {
+	*x = StandbyInstance{}
+	mi := &file_device_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyInstance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyInstance) ProtoMessage() {}
+
+func (x *StandbyInstance) ProtoReflect() protoreflect.Message {
+	mi := &file_device_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyInstance.ProtoReflect.Descriptor instead.
+func (*StandbyInstance) Descriptor() ([]byte, []int) {
+	return file_device_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StandbyInstance) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *StandbyInstance) GetInitRequest() []byte {
+	if x != nil {
+		return x.InitRequest
+	}
+	return nil
+}
+
 var File_device_proto protoreflect.FileDescriptor
 
 const file_device_proto_rawDesc = "" +
@@ -539,7 +842,7 @@ const file_device_proto_rawDesc = "" +
 	"\x12release_segment_id\x18\x06 \x01(\fH\x00R\x10releaseSegmentId\x12!\n" +
 	"\vclose_mount\x18\a \x01(\bH\x00R\n" +
 	"closeMountB\v\n" +
-	"\toperation\"\xf4\x01\n" +
+	"\toperation\"\x95\x02\n" +
 	"\vDeviceEvent\x12\x18\n" +
 	"\x06ticket\x18\x01 \x01(\x04H\x00R\x06ticket\x128\n" +
 	"\tinherited\x18\x02 \x01(\v2\x18.snapws.v1.DeviceSegmentH\x00R\tinherited\x12\x16\n" +
@@ -548,7 +851,9 @@ const file_device_proto_rawDesc = "" +
 	"\n" +
 	"removed_id\x18\x05 \x01(\fH\x00R\tremovedId\x12!\n" +
 	"\vcomplete_id\x18\x06 \x01(\fH\x00R\n" +
-	"completeIdB\a\n" +
+	"completeId\x12\x1f\n" +
+	"\vhas_standby\x18\a \x01(\bR\n" +
+	"hasStandbyB\a\n" +
 	"\x05event\"n\n" +
 	"\rDeviceSegment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
@@ -564,7 +869,28 @@ const file_device_proto_rawDesc = "" +
 	"\vSegmentPlan\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
-	"\x05sizes\x18\x03 \x03(\rR\x05sizesB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
+	"\x05sizes\x18\x03 \x03(\rR\x05sizes\"\x81\x04\n" +
+	"\rStandbyRecord\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x128\n" +
+	"\binstance\x18\x02 \x01(\v2\x1a.snapws.v1.StandbyInstanceH\x00R\binstance\x12)\n" +
+	"\x0fis_synchronized\x18\x03 \x01(\bH\x00R\x0eisSynchronized\x12(\n" +
+	"\x0fread_timeout_ns\x18\x04 \x01(\x03H\x00R\rreadTimeoutNs\x12#\n" +
+	"\fhas_executor\x18\x05 \x01(\bH\x00R\vhasExecutor\x120\n" +
+	"\x05added\x18\x06 \x01(\v2\x18.snapws.v1.DeviceSegmentH\x00R\x05added\x120\n" +
+	"\x06filled\x18\a \x01(\v2\x16.snapws.v1.DeviceRangeH\x00R\x06filled\x12!\n" +
+	"\vis_retained\x18\b \x01(\bH\x00R\n" +
+	"isRetained\x12%\n" +
+	"\ropened_handle\x18\t \x01(\x04H\x00R\fopenedHandle\x12)\n" +
+	"\x0freleased_handle\x18\n" +
+	" \x01(\x04H\x00R\x0ereleasedHandle\x12\x1f\n" +
+	"\n" +
+	"is_removed\x18\v \x01(\bH\x00R\tisRemoved\x12\x1f\n" +
+	"\n" +
+	"hold_mount\x18\f \x01(\bH\x00R\tholdMountB\b\n" +
+	"\x06change\"D\n" +
+	"\x0fStandbyInstance\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
+	"\finit_request\x18\x02 \x01(\fR\vinitRequestB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
 	file_device_proto_rawDescOnce sync.Once
@@ -578,13 +904,15 @@ func file_device_proto_rawDescGZIP() []byte {
 	return file_device_proto_rawDescData
 }
 
-var file_device_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_device_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_device_proto_goTypes = []any{
-	(*DeviceRequest)(nil), // 0: snapws.v1.DeviceRequest
-	(*DeviceEvent)(nil),   // 1: snapws.v1.DeviceEvent
-	(*DeviceSegment)(nil), // 2: snapws.v1.DeviceSegment
-	(*DeviceRange)(nil),   // 3: snapws.v1.DeviceRange
-	(*SegmentPlan)(nil),   // 4: snapws.v1.SegmentPlan
+	(*DeviceRequest)(nil),   // 0: snapws.v1.DeviceRequest
+	(*DeviceEvent)(nil),     // 1: snapws.v1.DeviceEvent
+	(*DeviceSegment)(nil),   // 2: snapws.v1.DeviceSegment
+	(*DeviceRange)(nil),     // 3: snapws.v1.DeviceRange
+	(*SegmentPlan)(nil),     // 4: snapws.v1.SegmentPlan
+	(*StandbyRecord)(nil),   // 5: snapws.v1.StandbyRecord
+	(*StandbyInstance)(nil), // 6: snapws.v1.StandbyInstance
 }
 var file_device_proto_depIdxs = []int32{
 	2, // 0: snapws.v1.DeviceRequest.add:type_name -> snapws.v1.DeviceSegment
@@ -592,11 +920,14 @@ var file_device_proto_depIdxs = []int32{
 	3, // 2: snapws.v1.DeviceRequest.fail:type_name -> snapws.v1.DeviceRange
 	2, // 3: snapws.v1.DeviceEvent.inherited:type_name -> snapws.v1.DeviceSegment
 	3, // 4: snapws.v1.DeviceEvent.miss:type_name -> snapws.v1.DeviceRange
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 5: snapws.v1.StandbyRecord.instance:type_name -> snapws.v1.StandbyInstance
+	2, // 6: snapws.v1.StandbyRecord.added:type_name -> snapws.v1.DeviceSegment
+	3, // 7: snapws.v1.StandbyRecord.filled:type_name -> snapws.v1.DeviceRange
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_device_proto_init() }
@@ -620,13 +951,26 @@ func file_device_proto_init() {
 		(*DeviceEvent_RemovedId)(nil),
 		(*DeviceEvent_CompleteId)(nil),
 	}
+	file_device_proto_msgTypes[5].OneofWrappers = []any{
+		(*StandbyRecord_Instance)(nil),
+		(*StandbyRecord_IsSynchronized)(nil),
+		(*StandbyRecord_ReadTimeoutNs)(nil),
+		(*StandbyRecord_HasExecutor)(nil),
+		(*StandbyRecord_Added)(nil),
+		(*StandbyRecord_Filled)(nil),
+		(*StandbyRecord_IsRetained)(nil),
+		(*StandbyRecord_OpenedHandle)(nil),
+		(*StandbyRecord_ReleasedHandle)(nil),
+		(*StandbyRecord_IsRemoved)(nil),
+		(*StandbyRecord_HoldMount)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_device_proto_rawDesc), len(file_device_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

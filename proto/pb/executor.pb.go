@@ -21,55 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type MergeMode int32
-
-const (
-	MergeMode_MERGE_MODE_NONE  MergeMode = 0
-	MergeMode_MERGE_MODE_TEXT  MergeMode = 1
-	MergeMode_MERGE_MODE_UNION MergeMode = 2
-)
-
-// Enum value maps for MergeMode.
-var (
-	MergeMode_name = map[int32]string{
-		0: "MERGE_MODE_NONE",
-		1: "MERGE_MODE_TEXT",
-		2: "MERGE_MODE_UNION",
-	}
-	MergeMode_value = map[string]int32{
-		"MERGE_MODE_NONE":  0,
-		"MERGE_MODE_TEXT":  1,
-		"MERGE_MODE_UNION": 2,
-	}
-)
-
-func (x MergeMode) Enum() *MergeMode {
-	p := new(MergeMode)
-	*p = x
-	return p
-}
-
-func (x MergeMode) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (MergeMode) Descriptor() protoreflect.EnumDescriptor {
-	return file_executor_proto_enumTypes[0].Descriptor()
-}
-
-func (MergeMode) Type() protoreflect.EnumType {
-	return &file_executor_proto_enumTypes[0]
-}
-
-func (x MergeMode) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use MergeMode.Descriptor instead.
-func (MergeMode) EnumDescriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{0}
-}
-
 // What a commit does with the changes that the mount has sent with a used request_key.
 type ReplayedChanges int32
 
@@ -106,11 +57,11 @@ func (x ReplayedChanges) String() string {
 }
 
 func (ReplayedChanges) Descriptor() protoreflect.EnumDescriptor {
-	return file_executor_proto_enumTypes[1].Descriptor()
+	return file_executor_proto_enumTypes[0].Descriptor()
 }
 
 func (ReplayedChanges) Type() protoreflect.EnumType {
-	return &file_executor_proto_enumTypes[1]
+	return &file_executor_proto_enumTypes[0]
 }
 
 func (x ReplayedChanges) Number() protoreflect.EnumNumber {
@@ -119,6 +70,57 @@ func (x ReplayedChanges) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplayedChanges.Descriptor instead.
 func (ReplayedChanges) EnumDescriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{0}
+}
+
+// What a rebase does with the files that one side deleted, if a choice drops content of that side, which may be their only copy.
+type Deletions int32
+
+const (
+	// They conflict.
+	Deletions_DELETIONS_UNSPECIFIED Deletions = 0
+	Deletions_DELETIONS_KEEP        Deletions = 1
+	Deletions_DELETIONS_RESTORE     Deletions = 2
+)
+
+// Enum value maps for Deletions.
+var (
+	Deletions_name = map[int32]string{
+		0: "DELETIONS_UNSPECIFIED",
+		1: "DELETIONS_KEEP",
+		2: "DELETIONS_RESTORE",
+	}
+	Deletions_value = map[string]int32{
+		"DELETIONS_UNSPECIFIED": 0,
+		"DELETIONS_KEEP":        1,
+		"DELETIONS_RESTORE":     2,
+	}
+)
+
+func (x Deletions) Enum() *Deletions {
+	p := new(Deletions)
+	*p = x
+	return p
+}
+
+func (x Deletions) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Deletions) Descriptor() protoreflect.EnumDescriptor {
+	return file_executor_proto_enumTypes[1].Descriptor()
+}
+
+func (Deletions) Type() protoreflect.EnumType {
+	return &file_executor_proto_enumTypes[1]
+}
+
+func (x Deletions) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Deletions.Descriptor instead.
+func (Deletions) EnumDescriptor() ([]byte, []int) {
 	return file_executor_proto_rawDescGZIP(), []int{1}
 }
 
@@ -170,7 +172,8 @@ type GenerationResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	// As in CommitResponse.
-	Replayed      bool `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Replayed      bool   `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	GenerationId  []byte `protobuf:"bytes,3,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +220,13 @@ func (x *GenerationResponse) GetReplayed() bool {
 		return x.Replayed
 	}
 	return false
+}
+
+func (x *GenerationResponse) GetGenerationId() []byte {
+	if x != nil {
+		return x.GenerationId
+	}
+	return nil
 }
 
 type SkippedPath struct {
@@ -277,8 +287,10 @@ type CreateRequest struct {
 	// Empty for an empty workspace.
 	SourceDirectory []byte `protobuf:"bytes,2,opt,name=source_directory,json=sourceDirectory,proto3" json:"source_directory,omitempty"`
 	RequestKey      string `protobuf:"bytes,3,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in UpdateConfigurationRequest.
+	Profile       string `protobuf:"bytes,4,opt,name=profile,proto3" json:"profile,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateRequest) Reset() {
@@ -332,15 +344,25 @@ func (x *CreateRequest) GetRequestKey() string {
 	return ""
 }
 
+func (x *CreateRequest) GetProfile() string {
+	if x != nil {
+		return x.Profile
+	}
+	return ""
+}
+
 type CreateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the request. An executor of the previous release ignores it, and never sets this.
+	Profile string `protobuf:"bytes,16,opt,name=profile,proto3" json:"profile,omitempty"`
 	// As in WorkspaceInfo. An executor of the previous release ignores ForkRequest.ttl_ns, and never sets this.
 	ExpiresNs  int64          `protobuf:"varint,15,opt,name=expires_ns,json=expiresNs,proto3" json:"expires_ns,omitempty"`
 	Workspace  string         `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
 	Generation uint64         `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Skipped    []*SkippedPath `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`
 	// As in CommitResponse.
-	Replayed      bool `protobuf:"varint,4,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Replayed      bool   `protobuf:"varint,4,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	GenerationId  []byte `protobuf:"bytes,5,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +395,13 @@ func (x *CreateResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CreateResponse.ProtoReflect.Descriptor instead.
 func (*CreateResponse) Descriptor() ([]byte, []int) {
 	return file_executor_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CreateResponse) GetProfile() string {
+	if x != nil {
+		return x.Profile
+	}
+	return ""
 }
 
 func (x *CreateResponse) GetExpiresNs() int64 {
@@ -408,6 +437,13 @@ func (x *CreateResponse) GetReplayed() bool {
 		return x.Replayed
 	}
 	return false
+}
+
+func (x *CreateResponse) GetGenerationId() []byte {
+	if x != nil {
+		return x.GenerationId
+	}
+	return nil
 }
 
 type CompareSourceRequest struct {
@@ -586,6 +622,8 @@ type MountRequest struct {
 	ReadOnly   bool   `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// Return before every byte is local.
 	Lazy bool `protobuf:"varint,5,opt,name=lazy,proto3" json:"lazy,omitempty"`
+	// Like lazy, but only where the mount survives the death of any one process, and needs none after its download.
+	PrefersOnDemand bool `protobuf:"varint,33,opt,name=prefers_on_demand,json=prefersOnDemand,proto3" json:"prefers_on_demand,omitempty"`
 	// Unset for the caller.
 	Owner      *Owner            `protobuf:"bytes,6,opt,name=owner,proto3" json:"owner,omitempty"`
 	Labels     map[string]string `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -605,8 +643,14 @@ type MountRequest struct {
 	IsCgroupOptional bool `protobuf:"varint,41,opt,name=is_cgroup_optional,json=isCgroupOptional,proto3" json:"is_cgroup_optional,omitempty"`
 	// The reservation of the rerun that uses the mount. No commit of the mount waits for it.
 	ReservationId []byte `protobuf:"bytes,70,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The preconditions of the run that uses the mount. An executor of the previous release ignores them.
+	RunPreconditions *RunPreconditions `protobuf:"bytes,140,opt,name=run_preconditions,json=runPreconditions,proto3" json:"run_preconditions,omitempty"`
+	// Globs, as in PathRules. Each match that the run reads or lists is a precondition of its commits.
+	TrackReads []string `protobuf:"bytes,141,rep,name=track_reads,json=trackReads,proto3" json:"track_reads,omitempty"`
+	// The run ends with a proposal, so its mount socket serves no commit. An executor of the previous release has no proposals.
+	RequiresReview bool `protobuf:"varint,142,opt,name=requires_review,json=requiresReview,proto3" json:"requires_review,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MountRequest) Reset() {
@@ -670,6 +714,13 @@ func (x *MountRequest) GetReadOnly() bool {
 func (x *MountRequest) GetLazy() bool {
 	if x != nil {
 		return x.Lazy
+	}
+	return false
+}
+
+func (x *MountRequest) GetPrefersOnDemand() bool {
+	if x != nil {
+		return x.PrefersOnDemand
 	}
 	return false
 }
@@ -751,6 +802,82 @@ func (x *MountRequest) GetReservationId() []byte {
 	return nil
 }
 
+func (x *MountRequest) GetRunPreconditions() *RunPreconditions {
+	if x != nil {
+		return x.RunPreconditions
+	}
+	return nil
+}
+
+func (x *MountRequest) GetTrackReads() []string {
+	if x != nil {
+		return x.TrackReads
+	}
+	return nil
+}
+
+func (x *MountRequest) GetRequiresReview() bool {
+	if x != nil {
+		return x.RequiresReview
+	}
+	return false
+}
+
+// They are added to each commit of a mount to its workspace, except those through its mount socket, and pass to its checkpoints.
+// So they hold for a mount that a run has left, even if the run's own commit never reached the executor.
+type RunPreconditions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in CommitRequest.
+	RequireUnchanged [][]byte `protobuf:"bytes,1,rep,name=require_unchanged,json=requireUnchanged,proto3" json:"require_unchanged,omitempty"`
+	RequireHead      bool     `protobuf:"varint,2,opt,name=require_head,json=requireHead,proto3" json:"require_head,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RunPreconditions) Reset() {
+	*x = RunPreconditions{}
+	mi := &file_executor_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunPreconditions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunPreconditions) ProtoMessage() {}
+
+func (x *RunPreconditions) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunPreconditions.ProtoReflect.Descriptor instead.
+func (*RunPreconditions) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RunPreconditions) GetRequireUnchanged() [][]byte {
+	if x != nil {
+		return x.RequireUnchanged
+	}
+	return nil
+}
+
+func (x *RunPreconditions) GetRequireHead() bool {
+	if x != nil {
+		return x.RequireHead
+	}
+	return false
+}
+
 type MountInfo struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	MountId    string                 `protobuf:"bytes,1,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
@@ -764,7 +891,7 @@ type MountInfo struct {
 	TtlNs      int64  `protobuf:"varint,51,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
 	// The uncompressed bytes that the cache lacked when the mount began.
 	MissingBytes int64 `protobuf:"varint,7,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
-	// Why the mount needs attention. Empty if it is healthy.
+	// Why the mount needs attention. Empty if it is healthy. For a fenced mount it is the error code of its commits.
 	Problem   string `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"`
 	MountedNs int64  `protobuf:"varint,9,opt,name=mounted_ns,json=mountedNs,proto3" json:"mounted_ns,omitempty"`
 	// As in CommitResponse.
@@ -777,14 +904,17 @@ type MountInfo struct {
 	// An executor of the previous release ignores a requested cgroup, and never sets this.
 	Cgroup []byte `protobuf:"bytes,40,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
 	// As in CommitResponse. Only the response of Mount has them.
-	Timings       map[string]float64 `protobuf:"bytes,70,rep,name=timings,proto3" json:"timings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Timings      map[string]float64 `protobuf:"bytes,70,rep,name=timings,proto3" json:"timings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	GenerationId []byte             `protobuf:"bytes,120,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	// "exact", "all" if every match of its globs counts as read, or empty if it tracks none. An older executor ignores track_reads, and never sets this.
+	ReadTracking  string `protobuf:"bytes,141,opt,name=read_tracking,json=readTracking,proto3" json:"read_tracking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MountInfo) Reset() {
 	*x = MountInfo{}
-	mi := &file_executor_proto_msgTypes[9]
+	mi := &file_executor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +926,7 @@ func (x *MountInfo) String() string {
 func (*MountInfo) ProtoMessage() {}
 
 func (x *MountInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[9]
+	mi := &file_executor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +939,7 @@ func (x *MountInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountInfo.ProtoReflect.Descriptor instead.
 func (*MountInfo) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{9}
+	return file_executor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MountInfo) GetMountId() string {
@@ -931,6 +1061,73 @@ func (x *MountInfo) GetTimings() map[string]float64 {
 	return nil
 }
 
+func (x *MountInfo) GetGenerationId() []byte {
+	if x != nil {
+		return x.GenerationId
+	}
+	return nil
+}
+
+func (x *MountInfo) GetReadTracking() string {
+	if x != nil {
+		return x.ReadTracking
+	}
+	return ""
+}
+
+type CheckRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// As in CommitRequest.require_unchanged.
+	Paths         [][]byte `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckRequest) Reset() {
+	*x = CheckRequest{}
+	mi := &file_executor_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckRequest) ProtoMessage() {}
+
+func (x *CheckRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
+func (*CheckRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CheckRequest) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *CheckRequest) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -940,7 +1137,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_executor_proto_msgTypes[10]
+	mi := &file_executor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1149,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[10]
+	mi := &file_executor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1162,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{10}
+	return file_executor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetStatusRequest) GetDirectory() []byte {
@@ -988,7 +1185,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_executor_proto_msgTypes[11]
+	mi := &file_executor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1197,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[11]
+	mi := &file_executor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1210,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{11}
+	return file_executor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStatusResponse) GetGeneration() uint64 {
@@ -1068,13 +1265,20 @@ type CommitRequest struct {
 	Paths [][]byte `protobuf:"bytes,30,rep,name=paths,proto3" json:"paths,omitempty"`
 	// Confirms every file of the mount that a power loss may have left incomplete, also for later calls.
 	AcceptTornFiles bool `protobuf:"varint,40,opt,name=accept_torn_files,json=acceptTornFiles,proto3" json:"accept_torn_files,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Commit although another copy of the mount's checkpoint has. No file is merged, and after such a copy's commit none ever will be.
+	AcceptSuperseded bool `protobuf:"varint,41,opt,name=accept_superseded,json=acceptSuperseded,proto3" json:"accept_superseded,omitempty"`
+	// No exclude or regenerable rule applies at or below saved_paths. No move from or to omitted_paths refuses the commit. The nearest path decides.
+	SavedPaths   [][]byte `protobuf:"bytes,50,rep,name=saved_paths,json=savedPaths,proto3" json:"saved_paths,omitempty"`
+	OmittedPaths [][]byte `protobuf:"bytes,51,rep,name=omitted_paths,json=omittedPaths,proto3" json:"omitted_paths,omitempty"`
+	// No tracked read refuses this commit. If it succeeds, those that a rebase made stale refuse no later one.
+	AcceptStaleReads bool `protobuf:"varint,52,opt,name=accept_stale_reads,json=acceptStaleReads,proto3" json:"accept_stale_reads,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_executor_proto_msgTypes[12]
+	mi := &file_executor_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1290,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[12]
+	mi := &file_executor_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1303,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{12}
+	return file_executor_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitRequest) GetDirectory() []byte {
@@ -1214,6 +1418,34 @@ func (x *CommitRequest) GetAcceptTornFiles() bool {
 	return false
 }
 
+func (x *CommitRequest) GetAcceptSuperseded() bool {
+	if x != nil {
+		return x.AcceptSuperseded
+	}
+	return false
+}
+
+func (x *CommitRequest) GetSavedPaths() [][]byte {
+	if x != nil {
+		return x.SavedPaths
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetOmittedPaths() [][]byte {
+	if x != nil {
+		return x.OmittedPaths
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetAcceptStaleReads() bool {
+	if x != nil {
+		return x.AcceptStaleReads
+	}
+	return false
+}
+
 type CommitResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Workspace  string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
@@ -1225,8 +1457,12 @@ type CommitResponse struct {
 	Replayed bool `protobuf:"varint,6,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	// The request had an acknowledgement_id, and the mount keeps this result until AcknowledgeCommit.
 	NeedsAcknowledgement bool `protobuf:"varint,20,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
-	// Only a put sets it. The ID of generation, as in PutRequest.
+	// The ID of the workspace that a commit to a fork has created. It means nothing if replayed is set.
+	ForkId []byte `protobuf:"bytes,40,opt,name=fork_id,json=forkId,proto3" json:"fork_id,omitempty"`
+	// The ID of generation, as in PutRequest.
 	GenerationId []byte `protobuf:"bytes,21,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	// Only for CommitFiles and Put. The sent files whose saved content may have another commit's changes.
+	MergedPaths [][]byte `protobuf:"bytes,42,rep,name=merged_paths,json=mergedPaths,proto3" json:"merged_paths,omitempty"`
 	// The milliseconds of this call, by phase.
 	Timings       map[string]float64 `protobuf:"bytes,70,rep,name=timings,proto3" json:"timings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -1235,7 +1471,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_executor_proto_msgTypes[13]
+	mi := &file_executor_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1483,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[13]
+	mi := &file_executor_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1496,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{13}
+	return file_executor_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitResponse) GetWorkspace() string {
@@ -1312,9 +1548,23 @@ func (x *CommitResponse) GetNeedsAcknowledgement() bool {
 	return false
 }
 
+func (x *CommitResponse) GetForkId() []byte {
+	if x != nil {
+		return x.ForkId
+	}
+	return nil
+}
+
 func (x *CommitResponse) GetGenerationId() []byte {
 	if x != nil {
 		return x.GenerationId
+	}
+	return nil
+}
+
+func (x *CommitResponse) GetMergedPaths() [][]byte {
+	if x != nil {
+		return x.MergedPaths
 	}
 	return nil
 }
@@ -1324,6 +1574,227 @@ func (x *CommitResponse) GetTimings() map[string]float64 {
 		return x.Timings
 	}
 	return nil
+}
+
+type MergeRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	// Exactly one of these two is set.
+	Checkpoint string `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Fork       string `protobuf:"bytes,3,opt,name=fork,proto3" json:"fork,omitempty"`
+	// Without directory, to_fork, allow_open_files and reservation_id.
+	Options *CommitRequest `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	// Commit nothing. The response has the generation that the changes were judged against.
+	DryRun        bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeRequest) Reset() {
+	*x = MergeRequest{}
+	mi := &file_executor_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeRequest) ProtoMessage() {}
+
+func (x *MergeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
+func (*MergeRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *MergeRequest) GetWorkspace() string {
+	if x != nil {
+		return x.Workspace
+	}
+	return ""
+}
+
+func (x *MergeRequest) GetCheckpoint() string {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return ""
+}
+
+func (x *MergeRequest) GetFork() string {
+	if x != nil {
+		return x.Fork
+	}
+	return ""
+}
+
+func (x *MergeRequest) GetOptions() *CommitRequest {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *MergeRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type BeginCommitResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For the header Snapws-Mount-Id of the following calls.
+	MountId       string `protobuf:"bytes,1,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginCommitResponse) Reset() {
+	*x = BeginCommitResponse{}
+	mi := &file_executor_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginCommitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginCommitResponse) ProtoMessage() {}
+
+func (x *BeginCommitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginCommitResponse.ProtoReflect.Descriptor instead.
+func (*BeginCommitResponse) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *BeginCommitResponse) GetMountId() string {
+	if x != nil {
+		return x.MountId
+	}
+	return ""
+}
+
+type AbortCommitRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbortCommitRequest) Reset() {
+	*x = AbortCommitRequest{}
+	mi := &file_executor_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbortCommitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbortCommitRequest) ProtoMessage() {}
+
+func (x *AbortCommitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbortCommitRequest.ProtoReflect.Descriptor instead.
+func (*AbortCommitRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *AbortCommitRequest) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+type AbortCommitResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the mount had no request.
+	Aborted       bool   `protobuf:"varint,1,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	RequestKey    string `protobuf:"bytes,2,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbortCommitResponse) Reset() {
+	*x = AbortCommitResponse{}
+	mi := &file_executor_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbortCommitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbortCommitResponse) ProtoMessage() {}
+
+func (x *AbortCommitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbortCommitResponse.ProtoReflect.Descriptor instead.
+func (*AbortCommitResponse) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *AbortCommitResponse) GetAborted() bool {
+	if x != nil {
+		return x.Aborted
+	}
+	return false
+}
+
+func (x *AbortCommitResponse) GetRequestKey() string {
+	if x != nil {
+		return x.RequestKey
+	}
+	return ""
 }
 
 type AcknowledgeCommitRequest struct {
@@ -1336,7 +1807,7 @@ type AcknowledgeCommitRequest struct {
 
 func (x *AcknowledgeCommitRequest) Reset() {
 	*x = AcknowledgeCommitRequest{}
-	mi := &file_executor_proto_msgTypes[14]
+	mi := &file_executor_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1819,7 @@ func (x *AcknowledgeCommitRequest) String() string {
 func (*AcknowledgeCommitRequest) ProtoMessage() {}
 
 func (x *AcknowledgeCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[14]
+	mi := &file_executor_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1832,7 @@ func (x *AcknowledgeCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeCommitRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeCommitRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{14}
+	return file_executor_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AcknowledgeCommitRequest) GetDirectory() []byte {
@@ -1386,7 +1857,7 @@ type AcknowledgeCommitResponse struct {
 
 func (x *AcknowledgeCommitResponse) Reset() {
 	*x = AcknowledgeCommitResponse{}
-	mi := &file_executor_proto_msgTypes[15]
+	mi := &file_executor_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1869,7 @@ func (x *AcknowledgeCommitResponse) String() string {
 func (*AcknowledgeCommitResponse) ProtoMessage() {}
 
 func (x *AcknowledgeCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[15]
+	mi := &file_executor_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1882,7 @@ func (x *AcknowledgeCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeCommitResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeCommitResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{15}
+	return file_executor_proto_rawDescGZIP(), []int{21}
 }
 
 type LookupCommitRequest struct {
@@ -1428,7 +1899,7 @@ type LookupCommitRequest struct {
 
 func (x *LookupCommitRequest) Reset() {
 	*x = LookupCommitRequest{}
-	mi := &file_executor_proto_msgTypes[16]
+	mi := &file_executor_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1911,7 @@ func (x *LookupCommitRequest) String() string {
 func (*LookupCommitRequest) ProtoMessage() {}
 
 func (x *LookupCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[16]
+	mi := &file_executor_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1924,7 @@ func (x *LookupCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupCommitRequest.ProtoReflect.Descriptor instead.
 func (*LookupCommitRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{16}
+	return file_executor_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LookupCommitRequest) GetWorkspace() string {
@@ -1497,14 +1968,15 @@ type LookupCommitResponse struct {
 	Generation     uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	BaseGeneration uint64 `protobuf:"varint,2,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
 	// That commit had nothing to save, and made no generation.
-	IsUnchanged   bool `protobuf:"varint,3,opt,name=is_unchanged,json=isUnchanged,proto3" json:"is_unchanged,omitempty"`
+	IsUnchanged   bool   `protobuf:"varint,3,opt,name=is_unchanged,json=isUnchanged,proto3" json:"is_unchanged,omitempty"`
+	GenerationId  []byte `protobuf:"bytes,20,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupCommitResponse) Reset() {
 	*x = LookupCommitResponse{}
-	mi := &file_executor_proto_msgTypes[17]
+	mi := &file_executor_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1988,7 @@ func (x *LookupCommitResponse) String() string {
 func (*LookupCommitResponse) ProtoMessage() {}
 
 func (x *LookupCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[17]
+	mi := &file_executor_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +2001,7 @@ func (x *LookupCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupCommitResponse.ProtoReflect.Descriptor instead.
 func (*LookupCommitResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{17}
+	return file_executor_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LookupCommitResponse) GetGeneration() uint64 {
@@ -1553,6 +2025,13 @@ func (x *LookupCommitResponse) GetIsUnchanged() bool {
 	return false
 }
 
+func (x *LookupCommitResponse) GetGenerationId() []byte {
+	if x != nil {
+		return x.GenerationId
+	}
+	return nil
+}
+
 type UndeleteRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
@@ -1566,7 +2045,7 @@ type UndeleteRequest struct {
 
 func (x *UndeleteRequest) Reset() {
 	*x = UndeleteRequest{}
-	mi := &file_executor_proto_msgTypes[18]
+	mi := &file_executor_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +2057,7 @@ func (x *UndeleteRequest) String() string {
 func (*UndeleteRequest) ProtoMessage() {}
 
 func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[18]
+	mi := &file_executor_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +2070,7 @@ func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{18}
+	return file_executor_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UndeleteRequest) GetWorkspace() string {
@@ -1622,14 +2101,17 @@ type RebaseRequest struct {
 	Ours      [][]byte               `protobuf:"bytes,3,rep,name=ours,proto3" json:"ours,omitempty"`
 	Theirs    [][]byte               `protobuf:"bytes,4,rep,name=theirs,proto3" json:"theirs,omitempty"`
 	// Rebase in place, while the mount is in use. The mount needs a cgroup.
-	Live          bool `protobuf:"varint,40,opt,name=live,proto3" json:"live,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Live bool `protobuf:"varint,40,opt,name=live,proto3" json:"live,omitempty"`
+	// As in CommitRequest.
+	AcceptTornFiles bool      `protobuf:"varint,41,opt,name=accept_torn_files,json=acceptTornFiles,proto3" json:"accept_torn_files,omitempty"`
+	Deletions       Deletions `protobuf:"varint,42,opt,name=deletions,proto3,enum=snapws.v1.Deletions" json:"deletions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RebaseRequest) Reset() {
 	*x = RebaseRequest{}
-	mi := &file_executor_proto_msgTypes[19]
+	mi := &file_executor_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +2123,7 @@ func (x *RebaseRequest) String() string {
 func (*RebaseRequest) ProtoMessage() {}
 
 func (x *RebaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[19]
+	mi := &file_executor_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +2136,7 @@ func (x *RebaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebaseRequest.ProtoReflect.Descriptor instead.
 func (*RebaseRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{19}
+	return file_executor_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RebaseRequest) GetDirectory() []byte {
@@ -1692,17 +2174,32 @@ func (x *RebaseRequest) GetLive() bool {
 	return false
 }
 
+func (x *RebaseRequest) GetAcceptTornFiles() bool {
+	if x != nil {
+		return x.AcceptTornFiles
+	}
+	return false
+}
+
+func (x *RebaseRequest) GetDeletions() Deletions {
+	if x != nil {
+		return x.Deletions
+	}
+	return Deletions_DELETIONS_UNSPECIFIED
+}
+
 type RebaseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	Skipped       []*SkippedPath         `protobuf:"bytes,2,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	GenerationId  []byte                 `protobuf:"bytes,20,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RebaseResponse) Reset() {
 	*x = RebaseResponse{}
-	mi := &file_executor_proto_msgTypes[20]
+	mi := &file_executor_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +2211,7 @@ func (x *RebaseResponse) String() string {
 func (*RebaseResponse) ProtoMessage() {}
 
 func (x *RebaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[20]
+	mi := &file_executor_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +2224,7 @@ func (x *RebaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebaseResponse.ProtoReflect.Descriptor instead.
 func (*RebaseResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{20}
+	return file_executor_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RebaseResponse) GetGeneration() uint64 {
@@ -1740,6 +2237,13 @@ func (x *RebaseResponse) GetGeneration() uint64 {
 func (x *RebaseResponse) GetSkipped() []*SkippedPath {
 	if x != nil {
 		return x.Skipped
+	}
+	return nil
+}
+
+func (x *RebaseResponse) GetGenerationId() []byte {
+	if x != nil {
+		return x.GenerationId
 	}
 	return nil
 }
@@ -1760,7 +2264,7 @@ type UnmountRequest struct {
 
 func (x *UnmountRequest) Reset() {
 	*x = UnmountRequest{}
-	mi := &file_executor_proto_msgTypes[21]
+	mi := &file_executor_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +2276,7 @@ func (x *UnmountRequest) String() string {
 func (*UnmountRequest) ProtoMessage() {}
 
 func (x *UnmountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[21]
+	mi := &file_executor_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +2289,7 @@ func (x *UnmountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnmountRequest.ProtoReflect.Descriptor instead.
 func (*UnmountRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{21}
+	return file_executor_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UnmountRequest) GetDirectory() []byte {
@@ -1837,7 +2341,7 @@ type UnreportedCommit struct {
 
 func (x *UnreportedCommit) Reset() {
 	*x = UnreportedCommit{}
-	mi := &file_executor_proto_msgTypes[22]
+	mi := &file_executor_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +2353,7 @@ func (x *UnreportedCommit) String() string {
 func (*UnreportedCommit) ProtoMessage() {}
 
 func (x *UnreportedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[22]
+	mi := &file_executor_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +2366,7 @@ func (x *UnreportedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreportedCommit.ProtoReflect.Descriptor instead.
 func (*UnreportedCommit) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{22}
+	return file_executor_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UnreportedCommit) GetRequestKey() string {
@@ -1902,7 +2406,7 @@ type UnmountResponse struct {
 
 func (x *UnmountResponse) Reset() {
 	*x = UnmountResponse{}
-	mi := &file_executor_proto_msgTypes[23]
+	mi := &file_executor_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2418,7 @@ func (x *UnmountResponse) String() string {
 func (*UnmountResponse) ProtoMessage() {}
 
 func (x *UnmountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[23]
+	mi := &file_executor_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2431,7 @@ func (x *UnmountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnmountResponse.ProtoReflect.Descriptor instead.
 func (*UnmountResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{23}
+	return file_executor_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UnmountResponse) GetUnreportedCommit() *UnreportedCommit {
@@ -1948,7 +2452,7 @@ type CancelMountRequest struct {
 
 func (x *CancelMountRequest) Reset() {
 	*x = CancelMountRequest{}
-	mi := &file_executor_proto_msgTypes[24]
+	mi := &file_executor_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2464,7 @@ func (x *CancelMountRequest) String() string {
 func (*CancelMountRequest) ProtoMessage() {}
 
 func (x *CancelMountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[24]
+	mi := &file_executor_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2477,7 @@ func (x *CancelMountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMountRequest.ProtoReflect.Descriptor instead.
 func (*CancelMountRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{24}
+	return file_executor_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CancelMountRequest) GetDirectory() []byte {
@@ -2001,7 +2505,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_executor_proto_msgTypes[25]
+	mi := &file_executor_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2517,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[25]
+	mi := &file_executor_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2530,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{25}
+	return file_executor_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RenewRequest) GetDirectory() []byte {
@@ -2047,14 +2551,16 @@ type CheckpointRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// 0 for the retention.
-	TtlNs         int64 `protobuf:"varint,2,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
+	TtlNs int64 `protobuf:"varint,2,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
+	// As in CheckpointInfo, where an older executor does not set it. ttl_ns 0 then means no expiry.
+	IsProposal    bool `protobuf:"varint,3,opt,name=is_proposal,json=isProposal,proto3" json:"is_proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_executor_proto_msgTypes[26]
+	mi := &file_executor_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2572,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[26]
+	mi := &file_executor_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2585,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{26}
+	return file_executor_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CheckpointRequest) GetDirectory() []byte {
@@ -2096,6 +2602,13 @@ func (x *CheckpointRequest) GetTtlNs() int64 {
 	return 0
 }
 
+func (x *CheckpointRequest) GetIsProposal() bool {
+	if x != nil {
+		return x.IsProposal
+	}
+	return false
+}
+
 type CheckpointResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint *CheckpointInfo        `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
@@ -2107,7 +2620,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_executor_proto_msgTypes[27]
+	mi := &file_executor_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2632,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[27]
+	mi := &file_executor_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2645,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{27}
+	return file_executor_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CheckpointResponse) GetCheckpoint() *CheckpointInfo {
@@ -2159,7 +2672,7 @@ type CheckpointMountsRequest struct {
 
 func (x *CheckpointMountsRequest) Reset() {
 	*x = CheckpointMountsRequest{}
-	mi := &file_executor_proto_msgTypes[28]
+	mi := &file_executor_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2684,7 @@ func (x *CheckpointMountsRequest) String() string {
 func (*CheckpointMountsRequest) ProtoMessage() {}
 
 func (x *CheckpointMountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[28]
+	mi := &file_executor_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2697,7 @@ func (x *CheckpointMountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointMountsRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointMountsRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{28}
+	return file_executor_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CheckpointMountsRequest) GetTtlNs() int64 {
@@ -2207,7 +2720,7 @@ type MountCheckpoint struct {
 
 func (x *MountCheckpoint) Reset() {
 	*x = MountCheckpoint{}
-	mi := &file_executor_proto_msgTypes[29]
+	mi := &file_executor_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2732,7 @@ func (x *MountCheckpoint) String() string {
 func (*MountCheckpoint) ProtoMessage() {}
 
 func (x *MountCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[29]
+	mi := &file_executor_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2745,7 @@ func (x *MountCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountCheckpoint.ProtoReflect.Descriptor instead.
 func (*MountCheckpoint) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{29}
+	return file_executor_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MountCheckpoint) GetDirectory() []byte {
@@ -2272,7 +2785,7 @@ type CheckpointMountsResponse struct {
 
 func (x *CheckpointMountsResponse) Reset() {
 	*x = CheckpointMountsResponse{}
-	mi := &file_executor_proto_msgTypes[30]
+	mi := &file_executor_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2797,7 @@ func (x *CheckpointMountsResponse) String() string {
 func (*CheckpointMountsResponse) ProtoMessage() {}
 
 func (x *CheckpointMountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[30]
+	mi := &file_executor_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2810,7 @@ func (x *CheckpointMountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointMountsResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointMountsResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{30}
+	return file_executor_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CheckpointMountsResponse) GetMounts() []*MountCheckpoint {
@@ -2317,7 +2830,7 @@ type DeleteCheckpointRequest struct {
 
 func (x *DeleteCheckpointRequest) Reset() {
 	*x = DeleteCheckpointRequest{}
-	mi := &file_executor_proto_msgTypes[31]
+	mi := &file_executor_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2842,7 @@ func (x *DeleteCheckpointRequest) String() string {
 func (*DeleteCheckpointRequest) ProtoMessage() {}
 
 func (x *DeleteCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[31]
+	mi := &file_executor_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2855,7 @@ func (x *DeleteCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{31}
+	return file_executor_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DeleteCheckpointRequest) GetCheckpoint() string {
@@ -2360,7 +2873,7 @@ type ListMountsRequest struct {
 
 func (x *ListMountsRequest) Reset() {
 	*x = ListMountsRequest{}
-	mi := &file_executor_proto_msgTypes[32]
+	mi := &file_executor_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2885,7 @@ func (x *ListMountsRequest) String() string {
 func (*ListMountsRequest) ProtoMessage() {}
 
 func (x *ListMountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[32]
+	mi := &file_executor_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2898,7 @@ func (x *ListMountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMountsRequest.ProtoReflect.Descriptor instead.
 func (*ListMountsRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{32}
+	return file_executor_proto_rawDescGZIP(), []int{38}
 }
 
 type ListMountsResponse struct {
@@ -2397,7 +2910,7 @@ type ListMountsResponse struct {
 
 func (x *ListMountsResponse) Reset() {
 	*x = ListMountsResponse{}
-	mi := &file_executor_proto_msgTypes[33]
+	mi := &file_executor_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2922,7 @@ func (x *ListMountsResponse) String() string {
 func (*ListMountsResponse) ProtoMessage() {}
 
 func (x *ListMountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[33]
+	mi := &file_executor_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2935,7 @@ func (x *ListMountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMountsResponse.ProtoReflect.Descriptor instead.
 func (*ListMountsResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{33}
+	return file_executor_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListMountsResponse) GetMounts() []*MountInfo {
@@ -2440,7 +2953,7 @@ type ListProtectedPathsRequest struct {
 
 func (x *ListProtectedPathsRequest) Reset() {
 	*x = ListProtectedPathsRequest{}
-	mi := &file_executor_proto_msgTypes[34]
+	mi := &file_executor_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2965,7 @@ func (x *ListProtectedPathsRequest) String() string {
 func (*ListProtectedPathsRequest) ProtoMessage() {}
 
 func (x *ListProtectedPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[34]
+	mi := &file_executor_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2978,7 @@ func (x *ListProtectedPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProtectedPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListProtectedPathsRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{34}
+	return file_executor_proto_rawDescGZIP(), []int{40}
 }
 
 type ListProtectedPathsResponse struct {
@@ -2479,7 +2992,7 @@ type ListProtectedPathsResponse struct {
 
 func (x *ListProtectedPathsResponse) Reset() {
 	*x = ListProtectedPathsResponse{}
-	mi := &file_executor_proto_msgTypes[35]
+	mi := &file_executor_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +3004,7 @@ func (x *ListProtectedPathsResponse) String() string {
 func (*ListProtectedPathsResponse) ProtoMessage() {}
 
 func (x *ListProtectedPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[35]
+	mi := &file_executor_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +3017,7 @@ func (x *ListProtectedPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProtectedPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListProtectedPathsResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{35}
+	return file_executor_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListProtectedPathsResponse) GetDirectories() [][]byte {
@@ -2532,7 +3045,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_executor_proto_msgTypes[36]
+	mi := &file_executor_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +3057,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[36]
+	mi := &file_executor_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +3070,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{36}
+	return file_executor_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetDrainingRequest) GetDraining() bool {
@@ -2584,7 +3097,7 @@ type SetDrainingResponse struct {
 
 func (x *SetDrainingResponse) Reset() {
 	*x = SetDrainingResponse{}
-	mi := &file_executor_proto_msgTypes[37]
+	mi := &file_executor_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +3109,7 @@ func (x *SetDrainingResponse) String() string {
 func (*SetDrainingResponse) ProtoMessage() {}
 
 func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[37]
+	mi := &file_executor_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +3122,7 @@ func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingResponse.ProtoReflect.Descriptor instead.
 func (*SetDrainingResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{37}
+	return file_executor_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetDrainingResponse) GetMountCount() uint32 {
@@ -2629,7 +3142,7 @@ type HoldReservationRequest struct {
 
 func (x *HoldReservationRequest) Reset() {
 	*x = HoldReservationRequest{}
-	mi := &file_executor_proto_msgTypes[38]
+	mi := &file_executor_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +3154,7 @@ func (x *HoldReservationRequest) String() string {
 func (*HoldReservationRequest) ProtoMessage() {}
 
 func (x *HoldReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[38]
+	mi := &file_executor_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +3167,7 @@ func (x *HoldReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldReservationRequest.ProtoReflect.Descriptor instead.
 func (*HoldReservationRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{38}
+	return file_executor_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HoldReservationRequest) GetWorkspace() string {
@@ -2680,7 +3193,7 @@ type HoldReservationResponse struct {
 
 func (x *HoldReservationResponse) Reset() {
 	*x = HoldReservationResponse{}
-	mi := &file_executor_proto_msgTypes[39]
+	mi := &file_executor_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +3205,7 @@ func (x *HoldReservationResponse) String() string {
 func (*HoldReservationResponse) ProtoMessage() {}
 
 func (x *HoldReservationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[39]
+	mi := &file_executor_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +3218,7 @@ func (x *HoldReservationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldReservationResponse.ProtoReflect.Descriptor instead.
 func (*HoldReservationResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{39}
+	return file_executor_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HoldReservationResponse) GetReservationId() []byte {
@@ -2724,7 +3237,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_executor_proto_msgTypes[40]
+	mi := &file_executor_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2736,7 +3249,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[40]
+	mi := &file_executor_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2749,7 +3262,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{40}
+	return file_executor_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetProgressRequest) GetRequestId() string {
@@ -2770,7 +3283,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_executor_proto_msgTypes[41]
+	mi := &file_executor_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +3295,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[41]
+	mi := &file_executor_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +3308,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{41}
+	return file_executor_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Progress) GetPhase() string {
@@ -2824,13 +3337,15 @@ type DiffRequest struct {
 	Workspace      string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
 	FromGeneration uint64                 `protobuf:"varint,2,opt,name=from_generation,json=fromGeneration,proto3" json:"from_generation,omitempty"`
 	ToGeneration   uint64                 `protobuf:"varint,3,opt,name=to_generation,json=toGeneration,proto3" json:"to_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The ID of a checkpoint to compare with its base, in place of both generations.
+	Checkpoint    string `protobuf:"bytes,10,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_executor_proto_msgTypes[42]
+	mi := &file_executor_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +3357,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[42]
+	mi := &file_executor_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +3370,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{42}
+	return file_executor_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DiffRequest) GetWorkspace() string {
@@ -2879,6 +3394,13 @@ func (x *DiffRequest) GetToGeneration() uint64 {
 	return 0
 }
 
+func (x *DiffRequest) GetCheckpoint() string {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return ""
+}
+
 type DiffResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Changes       []*PathChange          `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -2888,7 +3410,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_executor_proto_msgTypes[43]
+	mi := &file_executor_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +3422,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[43]
+	mi := &file_executor_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3435,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{43}
+	return file_executor_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DiffResponse) GetChanges() []*PathChange {
@@ -2937,7 +3459,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_executor_proto_msgTypes[44]
+	mi := &file_executor_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3471,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[44]
+	mi := &file_executor_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3484,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{44}
+	return file_executor_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ForkRequest) GetTtlNs() int64 {
@@ -3011,7 +3533,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_executor_proto_msgTypes[45]
+	mi := &file_executor_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3545,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[45]
+	mi := &file_executor_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3558,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{45}
+	return file_executor_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RestoreRequest) GetWorkspace() string {
@@ -3072,7 +3594,7 @@ type TagRequest struct {
 
 func (x *TagRequest) Reset() {
 	*x = TagRequest{}
-	mi := &file_executor_proto_msgTypes[46]
+	mi := &file_executor_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3606,7 @@ func (x *TagRequest) String() string {
 func (*TagRequest) ProtoMessage() {}
 
 func (x *TagRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[46]
+	mi := &file_executor_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3619,7 @@ func (x *TagRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagRequest.ProtoReflect.Descriptor instead.
 func (*TagRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{46}
+	return file_executor_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TagRequest) GetWorkspace() string {
@@ -3141,7 +3663,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_executor_proto_msgTypes[47]
+	mi := &file_executor_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3675,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[47]
+	mi := &file_executor_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3688,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{47}
+	return file_executor_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ConfigureRequest) GetWorkspace() string {
@@ -3196,13 +3718,15 @@ type ExportRequest struct {
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Keeps the set-user-ID and set-group-ID bits of files.
 	PreserveSetuid bool `protobuf:"varint,3,opt,name=preserve_setuid,json=preserveSetuid,proto3" json:"preserve_setuid,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in ListFilesRequest.
+	Checkpoint    string `protobuf:"bytes,10,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_executor_proto_msgTypes[48]
+	mi := &file_executor_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3738,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[48]
+	mi := &file_executor_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3751,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{48}
+	return file_executor_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ExportRequest) GetWorkspace() string {
@@ -3251,6 +3775,13 @@ func (x *ExportRequest) GetPreserveSetuid() bool {
 	return false
 }
 
+func (x *ExportRequest) GetCheckpoint() string {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return ""
+}
+
 type ExportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next bytes of the tar stream.
@@ -3261,7 +3792,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_executor_proto_msgTypes[49]
+	mi := &file_executor_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3804,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[49]
+	mi := &file_executor_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3817,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{49}
+	return file_executor_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ExportResponse) GetData() []byte {
@@ -3308,7 +3839,7 @@ type ExecutorLocation struct {
 
 func (x *ExecutorLocation) Reset() {
 	*x = ExecutorLocation{}
-	mi := &file_executor_proto_msgTypes[50]
+	mi := &file_executor_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3851,7 @@ func (x *ExecutorLocation) String() string {
 func (*ExecutorLocation) ProtoMessage() {}
 
 func (x *ExecutorLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[50]
+	mi := &file_executor_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3864,7 @@ func (x *ExecutorLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutorLocation.ProtoReflect.Descriptor instead.
 func (*ExecutorLocation) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{50}
+	return file_executor_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ExecutorLocation) GetName() string {
@@ -3373,7 +3904,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_executor_proto_msgTypes[51]
+	mi := &file_executor_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3916,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[51]
+	mi := &file_executor_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3929,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{51}
+	return file_executor_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *LocateResponse) GetExecutors() []*ExecutorLocation {
@@ -3416,7 +3947,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_executor_proto_msgTypes[52]
+	mi := &file_executor_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3959,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[52]
+	mi := &file_executor_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,30 +3972,123 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{52}
+	return file_executor_proto_rawDescGZIP(), []int{58}
+}
+
+type CheckStopRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckStopRequest) Reset() {
+	*x = CheckStopRequest{}
+	mi := &file_executor_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckStopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckStopRequest) ProtoMessage() {}
+
+func (x *CheckStopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckStopRequest.ProtoReflect.Descriptor instead.
+func (*CheckStopRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *CheckStopRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type CheckStopResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ready voters that keep serving.
+	RemainingNames []string `protobuf:"bytes,1,rep,name=remaining_names,json=remainingNames,proto3" json:"remaining_names,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CheckStopResponse) Reset() {
+	*x = CheckStopResponse{}
+	mi := &file_executor_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckStopResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckStopResponse) ProtoMessage() {}
+
+func (x *CheckStopResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckStopResponse.ProtoReflect.Descriptor instead.
+func (*CheckStopResponse) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *CheckStopResponse) GetRemainingNames() []string {
+	if x != nil {
+		return x.RemainingNames
+	}
+	return nil
 }
 
 var File_executor_proto protoreflect.FileDescriptor
 
 const file_executor_proto_rawDesc = "" +
 	"\n" +
-	"\x0eexecutor.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vfiles.proto\x1a\vpurge.proto\x1a\vrules.proto\x1a\rstorage.proto\x1a\vusage.proto\x1a\vwatch.proto\"0\n" +
+	"\x0eexecutor.proto\x12\tsnapws.v1\x1a\n" +
+	"cell.proto\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vfiles.proto\x1a\vpurge.proto\x1a\vquota.proto\x1a\vrules.proto\x1a\rstorage.proto\x1a\vusage.proto\x1a\vwatch.proto\"0\n" +
 	"\x10WorkspaceRequest\x12\x1c\n" +
-	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"P\n" +
+	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"u\n" +
 	"\x12GenerationResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\breplayed\x18\x02 \x01(\bR\breplayed\"9\n" +
+	"\breplayed\x18\x02 \x01(\bR\breplayed\x12#\n" +
+	"\rgeneration_id\x18\x03 \x01(\fR\fgenerationId\"9\n" +
 	"\vSkippedPath\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"y\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x93\x01\n" +
 	"\rCreateRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12)\n" +
 	"\x10source_directory\x18\x02 \x01(\fR\x0fsourceDirectory\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\tR\n" +
-	"requestKey\"\xbb\x01\n" +
-	"\x0eCreateResponse\x12\x1d\n" +
+	"requestKey\x12\x18\n" +
+	"\aprofile\x18\x04 \x01(\tR\aprofile\"\xfa\x01\n" +
+	"\x0eCreateResponse\x12\x18\n" +
+	"\aprofile\x18\x10 \x01(\tR\aprofile\x12\x1d\n" +
 	"\n" +
 	"expires_ns\x18\x0f \x01(\x03R\texpiresNs\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1e\n" +
@@ -3472,7 +4096,8 @@ const file_executor_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x120\n" +
 	"\askipped\x18\x03 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\x12\x1a\n" +
-	"\breplayed\x18\x04 \x01(\bR\breplayed\"_\n" +
+	"\breplayed\x18\x04 \x01(\bR\breplayed\x12#\n" +
+	"\rgeneration_id\x18\x05 \x01(\fR\fgenerationId\"_\n" +
 	"\x14CompareSourceRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12)\n" +
 	"\x10source_directory\x18\x02 \x01(\fR\x0fsourceDirectory\"\x90\x01\n" +
@@ -3484,7 +4109,7 @@ const file_executor_proto_rawDesc = "" +
 	"\askipped\x18\x03 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\"+\n" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xf0\x04\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xb3\x06\n" +
 	"\fMountRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1e\n" +
@@ -3492,7 +4117,8 @@ const file_executor_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
 	"\tread_only\x18\x04 \x01(\bR\breadOnly\x12\x12\n" +
-	"\x04lazy\x18\x05 \x01(\bR\x04lazy\x12&\n" +
+	"\x04lazy\x18\x05 \x01(\bR\x04lazy\x12*\n" +
+	"\x11prefers_on_demand\x18! \x01(\bR\x0fprefersOnDemand\x12&\n" +
 	"\x05owner\x18\x06 \x01(\v2\x10.snapws.v1.OwnerR\x05owner\x12;\n" +
 	"\x06labels\x18\a \x03(\v2#.snapws.v1.MountRequest.LabelsEntryR\x06labels\x12\x1f\n" +
 	"\vrequest_key\x18\b \x01(\tR\n" +
@@ -3508,10 +4134,17 @@ const file_executor_proto_rawDesc = "" +
 	"\x12discards_on_expiry\x184 \x01(\bR\x10discardsOnExpiry\x12\x16\n" +
 	"\x06cgroup\x18( \x01(\fR\x06cgroup\x12,\n" +
 	"\x12is_cgroup_optional\x18) \x01(\bR\x10isCgroupOptional\x12%\n" +
-	"\x0ereservation_id\x18F \x01(\fR\rreservationId\x1a9\n" +
+	"\x0ereservation_id\x18F \x01(\fR\rreservationId\x12I\n" +
+	"\x11run_preconditions\x18\x8c\x01 \x01(\v2\x1b.snapws.v1.RunPreconditionsR\x10runPreconditions\x12 \n" +
+	"\vtrack_reads\x18\x8d\x01 \x03(\tR\n" +
+	"trackReads\x12(\n" +
+	"\x0frequires_review\x18\x8e\x01 \x01(\bR\x0erequiresReview\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb5\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
+	"\x10RunPreconditions\x12+\n" +
+	"\x11require_unchanged\x18\x01 \x03(\fR\x10requireUnchanged\x12!\n" +
+	"\frequire_head\x18\x02 \x01(\bR\vrequireHead\"\x80\x06\n" +
 	"\tMountInfo\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\tR\amountId\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1c\n" +
@@ -3538,13 +4171,18 @@ const file_executor_proto_rawDesc = "" +
 	"\n" +
 	"size_limit\x18\r \x01(\x03R\tsizeLimit\x12\x16\n" +
 	"\x06cgroup\x18( \x01(\fR\x06cgroup\x12;\n" +
-	"\atimings\x18F \x03(\v2!.snapws.v1.MountInfo.TimingsEntryR\atimings\x1a9\n" +
+	"\atimings\x18F \x03(\v2!.snapws.v1.MountInfo.TimingsEntryR\atimings\x12#\n" +
+	"\rgeneration_id\x18x \x01(\fR\fgenerationId\x12$\n" +
+	"\rread_tracking\x18\x8d\x01 \x01(\tR\freadTracking\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
 	"\fTimingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"0\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"B\n" +
+	"\fCheckRequest\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\fR\x05paths\"0\n" +
 	"\x10GetStatusRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"\xb0\x01\n" +
 	"\x11GetStatusResponse\x12\x1e\n" +
@@ -3553,7 +4191,7 @@ const file_executor_proto_rawDesc = "" +
 	"generation\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.snapws.v1.PathChangeR\achanges\x120\n" +
 	"\askipped\x18\x03 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"\xfa\x04\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"\x9b\x06\n" +
 	"\rCommitRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
@@ -3572,7 +4210,12 @@ const file_executor_proto_rawDesc = "" +
 	"\x10replayed_changes\x18\r \x01(\x0e2\x1a.snapws.v1.ReplayedChangesR\x0freplayedChanges\x12-\n" +
 	"\x12acknowledgement_id\x18\x15 \x01(\tR\x11acknowledgementId\x12\x14\n" +
 	"\x05paths\x18\x1e \x03(\fR\x05paths\x12*\n" +
-	"\x11accept_torn_files\x18( \x01(\bR\x0facceptTornFiles\"\xaa\x03\n" +
+	"\x11accept_torn_files\x18( \x01(\bR\x0facceptTornFiles\x12+\n" +
+	"\x11accept_superseded\x18) \x01(\bR\x10acceptSuperseded\x12\x1f\n" +
+	"\vsaved_paths\x182 \x03(\fR\n" +
+	"savedPaths\x12#\n" +
+	"\romitted_paths\x183 \x03(\fR\fomittedPaths\x12,\n" +
+	"\x12accept_stale_reads\x184 \x01(\bR\x10acceptStaleReads\"\xe6\x03\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1e\n" +
 	"\n" +
@@ -3582,12 +4225,30 @@ const file_executor_proto_rawDesc = "" +
 	"\battempts\x18\x04 \x01(\rR\battempts\x120\n" +
 	"\askipped\x18\x05 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\x12\x1a\n" +
 	"\breplayed\x18\x06 \x01(\bR\breplayed\x123\n" +
-	"\x15needs_acknowledgement\x18\x14 \x01(\bR\x14needsAcknowledgement\x12#\n" +
-	"\rgeneration_id\x18\x15 \x01(\fR\fgenerationId\x12@\n" +
+	"\x15needs_acknowledgement\x18\x14 \x01(\bR\x14needsAcknowledgement\x12\x17\n" +
+	"\afork_id\x18( \x01(\fR\x06forkId\x12#\n" +
+	"\rgeneration_id\x18\x15 \x01(\fR\fgenerationId\x12!\n" +
+	"\fmerged_paths\x18* \x03(\fR\vmergedPaths\x12@\n" +
 	"\atimings\x18F \x03(\v2&.snapws.v1.CommitResponse.TimingsEntryR\atimings\x1a:\n" +
 	"\fTimingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"g\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xad\x01\n" +
+	"\fMergeRequest\x12\x1c\n" +
+	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x02 \x01(\tR\n" +
+	"checkpoint\x12\x12\n" +
+	"\x04fork\x18\x03 \x01(\tR\x04fork\x122\n" +
+	"\aoptions\x18\x04 \x01(\v2\x18.snapws.v1.CommitRequestR\aoptions\x12\x17\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"0\n" +
+	"\x13BeginCommitResponse\x12\x19\n" +
+	"\bmount_id\x18\x01 \x01(\tR\amountId\"2\n" +
+	"\x12AbortCommitRequest\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"P\n" +
+	"\x13AbortCommitResponse\x12\x18\n" +
+	"\aaborted\x18\x01 \x01(\bR\aaborted\x12\x1f\n" +
+	"\vrequest_key\x18\x02 \x01(\tR\n" +
+	"requestKey\"g\n" +
 	"\x18AcknowledgeCommitRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12-\n" +
 	"\x12acknowledgement_id\x18\x02 \x01(\tR\x11acknowledgementId\"\x1b\n" +
@@ -3598,28 +4259,32 @@ const file_executor_proto_rawDesc = "" +
 	"requestKey\x12\x17\n" +
 	"\ato_fork\x18\x03 \x01(\tR\x06toFork\x12+\n" +
 	"\x11require_unchanged\x18\x04 \x03(\fR\x10requireUnchanged\x12!\n" +
-	"\frequire_head\x18\x05 \x01(\bR\vrequireHead\"\x82\x01\n" +
+	"\frequire_head\x18\x05 \x01(\bR\vrequireHead\"\xa7\x01\n" +
 	"\x14LookupCommitResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12'\n" +
 	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12!\n" +
-	"\fis_unchanged\x18\x03 \x01(\bR\visUnchanged\"m\n" +
+	"\fis_unchanged\x18\x03 \x01(\bR\visUnchanged\x12#\n" +
+	"\rgeneration_id\x18\x14 \x01(\fR\fgenerationId\"m\n" +
 	"\x0fUndeleteRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12\x19\n" +
-	"\bnew_name\x18\x03 \x01(\tR\anewName\"\x99\x01\n" +
+	"\bnew_name\x18\x03 \x01(\tR\anewName\"\xf9\x01\n" +
 	"\rRebaseRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12*\n" +
 	"\x05merge\x18\x02 \x01(\x0e2\x14.snapws.v1.MergeModeR\x05merge\x12\x12\n" +
 	"\x04ours\x18\x03 \x03(\fR\x04ours\x12\x16\n" +
 	"\x06theirs\x18\x04 \x03(\fR\x06theirs\x12\x12\n" +
-	"\x04live\x18( \x01(\bR\x04live\"b\n" +
+	"\x04live\x18( \x01(\bR\x04live\x12*\n" +
+	"\x11accept_torn_files\x18) \x01(\bR\x0facceptTornFiles\x122\n" +
+	"\tdeletions\x18* \x01(\x0e2\x14.snapws.v1.DeletionsR\tdeletions\"\x87\x01\n" +
 	"\x0eRebaseResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x120\n" +
-	"\askipped\x18\x02 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\"\xb7\x01\n" +
+	"\askipped\x18\x02 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\x12#\n" +
+	"\rgeneration_id\x18\x14 \x01(\fR\fgenerationId\"\xb7\x01\n" +
 	"\x0eUnmountRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
 	"\adiscard\x18\x02 \x01(\bR\adiscard\x12%\n" +
@@ -3643,10 +4308,12 @@ const file_executor_proto_rawDesc = "" +
 	"\fRenewRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x1a\n" +
 	"\x06ttl_ns\x18\x02 \x01(\x03H\x00R\x05ttlNs\x88\x01\x01B\t\n" +
-	"\a_ttl_ns\"H\n" +
+	"\a_ttl_ns\"i\n" +
 	"\x11CheckpointRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x15\n" +
-	"\x06ttl_ns\x18\x02 \x01(\x03R\x05ttlNs\"\x81\x01\n" +
+	"\x06ttl_ns\x18\x02 \x01(\x03R\x05ttlNs\x12\x1f\n" +
+	"\vis_proposal\x18\x03 \x01(\bR\n" +
+	"isProposal\"\x81\x01\n" +
 	"\x12CheckpointResponse\x129\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x19.snapws.v1.CheckpointInfoR\n" +
@@ -3696,11 +4363,15 @@ const file_executor_proto_rawDesc = "" +
 	"\n" +
 	"done_bytes\x18\x02 \x01(\x03R\tdoneBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x03 \x01(\x03R\n" +
-	"totalBytes\"y\n" +
+	"totalBytes\"\x99\x01\n" +
 	"\vDiffRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12'\n" +
 	"\x0ffrom_generation\x18\x02 \x01(\x04R\x0efromGeneration\x12#\n" +
-	"\rto_generation\x18\x03 \x01(\x04R\ftoGeneration\"?\n" +
+	"\rto_generation\x18\x03 \x01(\x04R\ftoGeneration\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\n" +
+	" \x01(\tR\n" +
+	"checkpoint\"?\n" +
 	"\fDiffResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.snapws.v1.PathChangeR\achanges\"\x9b\x01\n" +
 	"\vForkRequest\x12\x15\n" +
@@ -3732,13 +4403,17 @@ const file_executor_proto_rawDesc = "" +
 	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x12 \n" +
 	"\tmax_bytes\x18\x03 \x01(\x03H\x00R\bmaxBytes\x88\x01\x01B\f\n" +
 	"\n" +
-	"_max_bytes\"v\n" +
+	"_max_bytes\"\x96\x01\n" +
 	"\rExportRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12'\n" +
-	"\x0fpreserve_setuid\x18\x03 \x01(\bR\x0epreserveSetuid\"$\n" +
+	"\x0fpreserve_setuid\x18\x03 \x01(\bR\x0epreserveSetuid\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\n" +
+	" \x01(\tR\n" +
+	"checkpoint\"$\n" +
 	"\x0eExportResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"v\n" +
 	"\x10ExecutorLocation\x12\x12\n" +
@@ -3750,24 +4425,32 @@ const file_executor_proto_rawDesc = "" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"K\n" +
 	"\x0eLocateResponse\x129\n" +
 	"\texecutors\x18\x01 \x03(\v2\x1b.snapws.v1.ExecutorLocationR\texecutors\"\x19\n" +
-	"\x17GetClusterStatusRequest*K\n" +
-	"\tMergeMode\x12\x13\n" +
-	"\x0fMERGE_MODE_NONE\x10\x00\x12\x13\n" +
-	"\x0fMERGE_MODE_TEXT\x10\x01\x12\x14\n" +
-	"\x10MERGE_MODE_UNION\x10\x02*d\n" +
+	"\x17GetClusterStatusRequest\"(\n" +
+	"\x10CheckStopRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"<\n" +
+	"\x11CheckStopResponse\x12'\n" +
+	"\x0fremaining_names\x18\x01 \x03(\tR\x0eremainingNames*d\n" +
 	"\x0fReplayedChanges\x12\x1b\n" +
 	"\x17REPLAYED_CHANGES_REFUSE\x10\x00\x12\x19\n" +
 	"\x15REPLAYED_CHANGES_SKIP\x10\x01\x12\x19\n" +
-	"\x15REPLAYED_CHANGES_SAVE\x10\x022\xdb\x1a\n" +
+	"\x15REPLAYED_CHANGES_SAVE\x10\x02*Q\n" +
+	"\tDeletions\x12\x19\n" +
+	"\x15DELETIONS_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eDELETIONS_KEEP\x10\x01\x12\x15\n" +
+	"\x11DELETIONS_RESTORE\x10\x022\x9b\"\n" +
 	"\x0fExecutorService\x12=\n" +
 	"\x06Create\x12\x18.snapws.v1.CreateRequest\x1a\x19.snapws.v1.CreateResponse\x12R\n" +
 	"\rCompareSource\x12\x1f.snapws.v1.CompareSourceRequest\x1a .snapws.v1.CompareSourceResponse\x126\n" +
 	"\x05Mount\x12\x17.snapws.v1.MountRequest\x1a\x14.snapws.v1.MountInfo\x12F\n" +
-	"\tGetStatus\x12\x1b.snapws.v1.GetStatusRequest\x1a\x1c.snapws.v1.GetStatusResponse\x12=\n" +
+	"\tGetStatus\x12\x1b.snapws.v1.GetStatusRequest\x1a\x1c.snapws.v1.GetStatusResponse\x12G\n" +
+	"\vBeginCommit\x12\x18.snapws.v1.CommitRequest\x1a\x1e.snapws.v1.BeginCommitResponse\x12=\n" +
 	"\x06Commit\x12\x18.snapws.v1.CommitRequest\x1a\x19.snapws.v1.CommitResponse\x12B\n" +
 	"\vCommitPaths\x12\x18.snapws.v1.CommitRequest\x1a\x19.snapws.v1.CommitResponse\x12^\n" +
-	"\x11AcknowledgeCommit\x12#.snapws.v1.AcknowledgeCommitRequest\x1a$.snapws.v1.AcknowledgeCommitResponse\x12O\n" +
-	"\fLookupCommit\x12\x1e.snapws.v1.LookupCommitRequest\x1a\x1f.snapws.v1.LookupCommitResponse\x12=\n" +
+	"\x11AcknowledgeCommit\x12#.snapws.v1.AcknowledgeCommitRequest\x1a$.snapws.v1.AcknowledgeCommitResponse\x12L\n" +
+	"\vAbortCommit\x12\x1d.snapws.v1.AbortCommitRequest\x1a\x1e.snapws.v1.AbortCommitResponse\x12Y\n" +
+	"\fCancelCommit\x12#.snapws.v1.AcknowledgeCommitRequest\x1a$.snapws.v1.AcknowledgeCommitResponse\x12O\n" +
+	"\fLookupCommit\x12\x1e.snapws.v1.LookupCommitRequest\x1a\x1f.snapws.v1.LookupCommitResponse\x12?\n" +
+	"\x05Check\x12\x17.snapws.v1.CheckRequest\x1a\x1d.snapws.v1.GenerationResponse\x12=\n" +
 	"\x06Rebase\x12\x18.snapws.v1.RebaseRequest\x1a\x19.snapws.v1.RebaseResponse\x12@\n" +
 	"\aUnmount\x12\x19.snapws.v1.UnmountRequest\x1a\x1a.snapws.v1.UnmountResponse\x12H\n" +
 	"\vCancelMount\x12\x1d.snapws.v1.CancelMountRequest\x1a\x1a.snapws.v1.UnmountResponse\x126\n" +
@@ -3789,8 +4472,10 @@ const file_executor_proto_rawDesc = "" +
 	"\x05Watch\x12\x17.snapws.v1.WatchRequest\x1a\x1c.snapws.v1.GenerationChanges0\x01\x12C\n" +
 	"\tReadPatch\x12\x16.snapws.v1.DiffRequest\x1a\x1c.snapws.v1.ReadPatchResponse0\x01\x12H\n" +
 	"\tListFiles\x12\x1b.snapws.v1.ListFilesRequest\x1a\x1c.snapws.v1.ListFilesResponse0\x01\x12E\n" +
-	"\bReadFile\x12\x1a.snapws.v1.ReadFileRequest\x1a\x1b.snapws.v1.ReadFileResponse0\x01\x12<\n" +
-	"\x03Put\x12\x18.snapws.v1.UploadRequest\x1a\x19.snapws.v1.CommitResponse(\x01\x12F\n" +
+	"\bReadFile\x12\x1a.snapws.v1.ReadFileRequest\x1a\x1b.snapws.v1.ReadFileResponse0\x01\x12D\n" +
+	"\vCommitFiles\x12\x18.snapws.v1.UploadRequest\x1a\x19.snapws.v1.CommitResponse(\x01\x12<\n" +
+	"\x03Put\x12\x18.snapws.v1.UploadRequest\x1a\x19.snapws.v1.CommitResponse(\x01\x12;\n" +
+	"\x05Merge\x12\x17.snapws.v1.MergeRequest\x1a\x19.snapws.v1.CommitResponse\x12F\n" +
 	"\rCreateFromTar\x12\x18.snapws.v1.UploadRequest\x1a\x19.snapws.v1.CreateResponse(\x01\x129\n" +
 	"\x04Fork\x12\x16.snapws.v1.ForkRequest\x1a\x19.snapws.v1.CreateResponse\x12C\n" +
 	"\aRestore\x12\x19.snapws.v1.RestoreRequest\x1a\x1d.snapws.v1.GenerationResponse\x12;\n" +
@@ -3800,13 +4485,21 @@ const file_executor_proto_rawDesc = "" +
 	"\x05Purge\x12\x17.snapws.v1.PurgeRequest\x1a\x18.snapws.v1.PurgeResponse\x12F\n" +
 	"\tListUsage\x12\x1b.snapws.v1.ListUsageRequest\x1a\x1c.snapws.v1.ListUsageResponse\x12>\n" +
 	"\tConfigure\x12\x1b.snapws.v1.ConfigureRequest\x1a\x14.snapws.v1.PathRules\x12B\n" +
-	"\vUpdateRules\x12\x1d.snapws.v1.UpdateRulesRequest\x1a\x14.snapws.v1.PathRules\x12?\n" +
+	"\vUpdateRules\x12\x1d.snapws.v1.UpdateRulesRequest\x1a\x14.snapws.v1.PathRules\x12D\n" +
+	"\fUpdateLabels\x12\x1e.snapws.v1.UpdateLabelsRequest\x1a\x14.snapws.v1.PathRules\x12R\n" +
+	"\x13UpdateConfiguration\x12%.snapws.v1.UpdateConfigurationRequest\x1a\x14.snapws.v1.PathRules\x128\n" +
+	"\bSetQuota\x12\x1a.snapws.v1.SetQuotaRequest\x1a\x10.snapws.v1.Quota\x12I\n" +
+	"\n" +
+	"ListQuotas\x12\x1c.snapws.v1.ListQuotasRequest\x1a\x1d.snapws.v1.ListQuotasResponse\x12J\n" +
+	"\x0fCreateNamespace\x12!.snapws.v1.CreateNamespaceRequest\x1a\x14.snapws.v1.Namespace\x12U\n" +
+	"\x0eListNamespaces\x12 .snapws.v1.ListNamespacesRequest\x1a!.snapws.v1.ListNamespacesResponse\x12?\n" +
 	"\x06Export\x12\x18.snapws.v1.ExportRequest\x1a\x19.snapws.v1.ExportResponse0\x01\x12F\n" +
 	"\bPrefetch\x12\x1b.snapws.v1.WorkspaceRequest\x1a\x1d.snapws.v1.GenerationResponse\x12@\n" +
 	"\x06Locate\x12\x1b.snapws.v1.WorkspaceRequest\x1a\x19.snapws.v1.LocateResponse\x12@\n" +
 	"\aCollect\x12\x19.snapws.v1.CollectRequest\x1a\x1a.snapws.v1.CollectResponse\x12=\n" +
 	"\x06Verify\x12\x18.snapws.v1.VerifyRequest\x1a\x19.snapws.v1.VerifyResponse\x12P\n" +
-	"\x10GetClusterStatus\x12\".snapws.v1.GetClusterStatusRequest\x1a\x18.snapws.v1.ClusterStatus\x12U\n" +
+	"\x10GetClusterStatus\x12\".snapws.v1.GetClusterStatusRequest\x1a\x18.snapws.v1.ClusterStatus\x12F\n" +
+	"\tCheckStop\x12\x1b.snapws.v1.CheckStopRequest\x1a\x1c.snapws.v1.CheckStopResponse\x12U\n" +
 	"\x0eListOpenMounts\x12 .snapws.v1.ListOpenMountsRequest\x1a!.snapws.v1.ListOpenMountsResponse\x12a\n" +
 	"\x12ListContendedPaths\x12$.snapws.v1.ListContendedPathsRequest\x1a%.snapws.v1.ListContendedPathsResponseB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
@@ -3823,10 +4516,10 @@ func file_executor_proto_rawDescGZIP() []byte {
 }
 
 var file_executor_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_executor_proto_goTypes = []any{
-	(MergeMode)(0),                     // 0: snapws.v1.MergeMode
-	(ReplayedChanges)(0),               // 1: snapws.v1.ReplayedChanges
+	(ReplayedChanges)(0),               // 0: snapws.v1.ReplayedChanges
+	(Deletions)(0),                     // 1: snapws.v1.Deletions
 	(*WorkspaceRequest)(nil),           // 2: snapws.v1.WorkspaceRequest
 	(*GenerationResponse)(nil),         // 3: snapws.v1.GenerationResponse
 	(*SkippedPath)(nil),                // 4: snapws.v1.SkippedPath
@@ -3836,214 +4529,262 @@ var file_executor_proto_goTypes = []any{
 	(*CompareSourceResponse)(nil),      // 8: snapws.v1.CompareSourceResponse
 	(*Owner)(nil),                      // 9: snapws.v1.Owner
 	(*MountRequest)(nil),               // 10: snapws.v1.MountRequest
-	(*MountInfo)(nil),                  // 11: snapws.v1.MountInfo
-	(*GetStatusRequest)(nil),           // 12: snapws.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),          // 13: snapws.v1.GetStatusResponse
-	(*CommitRequest)(nil),              // 14: snapws.v1.CommitRequest
-	(*CommitResponse)(nil),             // 15: snapws.v1.CommitResponse
-	(*AcknowledgeCommitRequest)(nil),   // 16: snapws.v1.AcknowledgeCommitRequest
-	(*AcknowledgeCommitResponse)(nil),  // 17: snapws.v1.AcknowledgeCommitResponse
-	(*LookupCommitRequest)(nil),        // 18: snapws.v1.LookupCommitRequest
-	(*LookupCommitResponse)(nil),       // 19: snapws.v1.LookupCommitResponse
-	(*UndeleteRequest)(nil),            // 20: snapws.v1.UndeleteRequest
-	(*RebaseRequest)(nil),              // 21: snapws.v1.RebaseRequest
-	(*RebaseResponse)(nil),             // 22: snapws.v1.RebaseResponse
-	(*UnmountRequest)(nil),             // 23: snapws.v1.UnmountRequest
-	(*UnreportedCommit)(nil),           // 24: snapws.v1.UnreportedCommit
-	(*UnmountResponse)(nil),            // 25: snapws.v1.UnmountResponse
-	(*CancelMountRequest)(nil),         // 26: snapws.v1.CancelMountRequest
-	(*RenewRequest)(nil),               // 27: snapws.v1.RenewRequest
-	(*CheckpointRequest)(nil),          // 28: snapws.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),         // 29: snapws.v1.CheckpointResponse
-	(*CheckpointMountsRequest)(nil),    // 30: snapws.v1.CheckpointMountsRequest
-	(*MountCheckpoint)(nil),            // 31: snapws.v1.MountCheckpoint
-	(*CheckpointMountsResponse)(nil),   // 32: snapws.v1.CheckpointMountsResponse
-	(*DeleteCheckpointRequest)(nil),    // 33: snapws.v1.DeleteCheckpointRequest
-	(*ListMountsRequest)(nil),          // 34: snapws.v1.ListMountsRequest
-	(*ListMountsResponse)(nil),         // 35: snapws.v1.ListMountsResponse
-	(*ListProtectedPathsRequest)(nil),  // 36: snapws.v1.ListProtectedPathsRequest
-	(*ListProtectedPathsResponse)(nil), // 37: snapws.v1.ListProtectedPathsResponse
-	(*SetDrainingRequest)(nil),         // 38: snapws.v1.SetDrainingRequest
-	(*SetDrainingResponse)(nil),        // 39: snapws.v1.SetDrainingResponse
-	(*HoldReservationRequest)(nil),     // 40: snapws.v1.HoldReservationRequest
-	(*HoldReservationResponse)(nil),    // 41: snapws.v1.HoldReservationResponse
-	(*GetProgressRequest)(nil),         // 42: snapws.v1.GetProgressRequest
-	(*Progress)(nil),                   // 43: snapws.v1.Progress
-	(*DiffRequest)(nil),                // 44: snapws.v1.DiffRequest
-	(*DiffResponse)(nil),               // 45: snapws.v1.DiffResponse
-	(*ForkRequest)(nil),                // 46: snapws.v1.ForkRequest
-	(*RestoreRequest)(nil),             // 47: snapws.v1.RestoreRequest
-	(*TagRequest)(nil),                 // 48: snapws.v1.TagRequest
-	(*ConfigureRequest)(nil),           // 49: snapws.v1.ConfigureRequest
-	(*ExportRequest)(nil),              // 50: snapws.v1.ExportRequest
-	(*ExportResponse)(nil),             // 51: snapws.v1.ExportResponse
-	(*ExecutorLocation)(nil),           // 52: snapws.v1.ExecutorLocation
-	(*LocateResponse)(nil),             // 53: snapws.v1.LocateResponse
-	(*GetClusterStatusRequest)(nil),    // 54: snapws.v1.GetClusterStatusRequest
-	nil,                                // 55: snapws.v1.MountRequest.LabelsEntry
-	nil,                                // 56: snapws.v1.MountInfo.LabelsEntry
-	nil,                                // 57: snapws.v1.MountInfo.TimingsEntry
-	nil,                                // 58: snapws.v1.CommitResponse.TimingsEntry
-	nil,                                // 59: snapws.v1.MountCheckpoint.LabelsEntry
-	(*PathChange)(nil),                 // 60: snapws.v1.PathChange
-	(*CheckpointInfo)(nil),             // 61: snapws.v1.CheckpointInfo
-	(*Error)(nil),                      // 62: snapws.v1.Error
-	(*PathRules)(nil),                  // 63: snapws.v1.PathRules
-	(*ListCheckpointsRequest)(nil),     // 64: snapws.v1.ListCheckpointsRequest
-	(*ListWorkspacesRequest)(nil),      // 65: snapws.v1.ListWorkspacesRequest
-	(*ReadLogRequest)(nil),             // 66: snapws.v1.ReadLogRequest
-	(*WatchRequest)(nil),               // 67: snapws.v1.WatchRequest
-	(*ListFilesRequest)(nil),           // 68: snapws.v1.ListFilesRequest
-	(*ReadFileRequest)(nil),            // 69: snapws.v1.ReadFileRequest
-	(*UploadRequest)(nil),              // 70: snapws.v1.UploadRequest
-	(*PurgeRequest)(nil),               // 71: snapws.v1.PurgeRequest
-	(*ListUsageRequest)(nil),           // 72: snapws.v1.ListUsageRequest
-	(*UpdateRulesRequest)(nil),         // 73: snapws.v1.UpdateRulesRequest
-	(*CollectRequest)(nil),             // 74: snapws.v1.CollectRequest
-	(*VerifyRequest)(nil),              // 75: snapws.v1.VerifyRequest
-	(*ListOpenMountsRequest)(nil),      // 76: snapws.v1.ListOpenMountsRequest
-	(*ListContendedPathsRequest)(nil),  // 77: snapws.v1.ListContendedPathsRequest
-	(*ListCheckpointsResponse)(nil),    // 78: snapws.v1.ListCheckpointsResponse
-	(*ListWorkspacesResponse)(nil),     // 79: snapws.v1.ListWorkspacesResponse
-	(*ReadLogResponse)(nil),            // 80: snapws.v1.ReadLogResponse
-	(*GenerationChanges)(nil),          // 81: snapws.v1.GenerationChanges
-	(*ReadPatchResponse)(nil),          // 82: snapws.v1.ReadPatchResponse
-	(*ListFilesResponse)(nil),          // 83: snapws.v1.ListFilesResponse
-	(*ReadFileResponse)(nil),           // 84: snapws.v1.ReadFileResponse
-	(*WorkspaceInfo)(nil),              // 85: snapws.v1.WorkspaceInfo
-	(*PurgeResponse)(nil),              // 86: snapws.v1.PurgeResponse
-	(*ListUsageResponse)(nil),          // 87: snapws.v1.ListUsageResponse
-	(*CollectResponse)(nil),            // 88: snapws.v1.CollectResponse
-	(*VerifyResponse)(nil),             // 89: snapws.v1.VerifyResponse
-	(*ClusterStatus)(nil),              // 90: snapws.v1.ClusterStatus
-	(*ListOpenMountsResponse)(nil),     // 91: snapws.v1.ListOpenMountsResponse
-	(*ListContendedPathsResponse)(nil), // 92: snapws.v1.ListContendedPathsResponse
+	(*RunPreconditions)(nil),           // 11: snapws.v1.RunPreconditions
+	(*MountInfo)(nil),                  // 12: snapws.v1.MountInfo
+	(*CheckRequest)(nil),               // 13: snapws.v1.CheckRequest
+	(*GetStatusRequest)(nil),           // 14: snapws.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 15: snapws.v1.GetStatusResponse
+	(*CommitRequest)(nil),              // 16: snapws.v1.CommitRequest
+	(*CommitResponse)(nil),             // 17: snapws.v1.CommitResponse
+	(*MergeRequest)(nil),               // 18: snapws.v1.MergeRequest
+	(*BeginCommitResponse)(nil),        // 19: snapws.v1.BeginCommitResponse
+	(*AbortCommitRequest)(nil),         // 20: snapws.v1.AbortCommitRequest
+	(*AbortCommitResponse)(nil),        // 21: snapws.v1.AbortCommitResponse
+	(*AcknowledgeCommitRequest)(nil),   // 22: snapws.v1.AcknowledgeCommitRequest
+	(*AcknowledgeCommitResponse)(nil),  // 23: snapws.v1.AcknowledgeCommitResponse
+	(*LookupCommitRequest)(nil),        // 24: snapws.v1.LookupCommitRequest
+	(*LookupCommitResponse)(nil),       // 25: snapws.v1.LookupCommitResponse
+	(*UndeleteRequest)(nil),            // 26: snapws.v1.UndeleteRequest
+	(*RebaseRequest)(nil),              // 27: snapws.v1.RebaseRequest
+	(*RebaseResponse)(nil),             // 28: snapws.v1.RebaseResponse
+	(*UnmountRequest)(nil),             // 29: snapws.v1.UnmountRequest
+	(*UnreportedCommit)(nil),           // 30: snapws.v1.UnreportedCommit
+	(*UnmountResponse)(nil),            // 31: snapws.v1.UnmountResponse
+	(*CancelMountRequest)(nil),         // 32: snapws.v1.CancelMountRequest
+	(*RenewRequest)(nil),               // 33: snapws.v1.RenewRequest
+	(*CheckpointRequest)(nil),          // 34: snapws.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),         // 35: snapws.v1.CheckpointResponse
+	(*CheckpointMountsRequest)(nil),    // 36: snapws.v1.CheckpointMountsRequest
+	(*MountCheckpoint)(nil),            // 37: snapws.v1.MountCheckpoint
+	(*CheckpointMountsResponse)(nil),   // 38: snapws.v1.CheckpointMountsResponse
+	(*DeleteCheckpointRequest)(nil),    // 39: snapws.v1.DeleteCheckpointRequest
+	(*ListMountsRequest)(nil),          // 40: snapws.v1.ListMountsRequest
+	(*ListMountsResponse)(nil),         // 41: snapws.v1.ListMountsResponse
+	(*ListProtectedPathsRequest)(nil),  // 42: snapws.v1.ListProtectedPathsRequest
+	(*ListProtectedPathsResponse)(nil), // 43: snapws.v1.ListProtectedPathsResponse
+	(*SetDrainingRequest)(nil),         // 44: snapws.v1.SetDrainingRequest
+	(*SetDrainingResponse)(nil),        // 45: snapws.v1.SetDrainingResponse
+	(*HoldReservationRequest)(nil),     // 46: snapws.v1.HoldReservationRequest
+	(*HoldReservationResponse)(nil),    // 47: snapws.v1.HoldReservationResponse
+	(*GetProgressRequest)(nil),         // 48: snapws.v1.GetProgressRequest
+	(*Progress)(nil),                   // 49: snapws.v1.Progress
+	(*DiffRequest)(nil),                // 50: snapws.v1.DiffRequest
+	(*DiffResponse)(nil),               // 51: snapws.v1.DiffResponse
+	(*ForkRequest)(nil),                // 52: snapws.v1.ForkRequest
+	(*RestoreRequest)(nil),             // 53: snapws.v1.RestoreRequest
+	(*TagRequest)(nil),                 // 54: snapws.v1.TagRequest
+	(*ConfigureRequest)(nil),           // 55: snapws.v1.ConfigureRequest
+	(*ExportRequest)(nil),              // 56: snapws.v1.ExportRequest
+	(*ExportResponse)(nil),             // 57: snapws.v1.ExportResponse
+	(*ExecutorLocation)(nil),           // 58: snapws.v1.ExecutorLocation
+	(*LocateResponse)(nil),             // 59: snapws.v1.LocateResponse
+	(*GetClusterStatusRequest)(nil),    // 60: snapws.v1.GetClusterStatusRequest
+	(*CheckStopRequest)(nil),           // 61: snapws.v1.CheckStopRequest
+	(*CheckStopResponse)(nil),          // 62: snapws.v1.CheckStopResponse
+	nil,                                // 63: snapws.v1.MountRequest.LabelsEntry
+	nil,                                // 64: snapws.v1.MountInfo.LabelsEntry
+	nil,                                // 65: snapws.v1.MountInfo.TimingsEntry
+	nil,                                // 66: snapws.v1.CommitResponse.TimingsEntry
+	nil,                                // 67: snapws.v1.MountCheckpoint.LabelsEntry
+	(*PathChange)(nil),                 // 68: snapws.v1.PathChange
+	(MergeMode)(0),                     // 69: snapws.v1.MergeMode
+	(*CheckpointInfo)(nil),             // 70: snapws.v1.CheckpointInfo
+	(*Error)(nil),                      // 71: snapws.v1.Error
+	(*PathRules)(nil),                  // 72: snapws.v1.PathRules
+	(*ListCheckpointsRequest)(nil),     // 73: snapws.v1.ListCheckpointsRequest
+	(*ListWorkspacesRequest)(nil),      // 74: snapws.v1.ListWorkspacesRequest
+	(*ReadLogRequest)(nil),             // 75: snapws.v1.ReadLogRequest
+	(*WatchRequest)(nil),               // 76: snapws.v1.WatchRequest
+	(*ListFilesRequest)(nil),           // 77: snapws.v1.ListFilesRequest
+	(*ReadFileRequest)(nil),            // 78: snapws.v1.ReadFileRequest
+	(*UploadRequest)(nil),              // 79: snapws.v1.UploadRequest
+	(*PurgeRequest)(nil),               // 80: snapws.v1.PurgeRequest
+	(*ListUsageRequest)(nil),           // 81: snapws.v1.ListUsageRequest
+	(*UpdateRulesRequest)(nil),         // 82: snapws.v1.UpdateRulesRequest
+	(*UpdateLabelsRequest)(nil),        // 83: snapws.v1.UpdateLabelsRequest
+	(*UpdateConfigurationRequest)(nil), // 84: snapws.v1.UpdateConfigurationRequest
+	(*SetQuotaRequest)(nil),            // 85: snapws.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),          // 86: snapws.v1.ListQuotasRequest
+	(*CreateNamespaceRequest)(nil),     // 87: snapws.v1.CreateNamespaceRequest
+	(*ListNamespacesRequest)(nil),      // 88: snapws.v1.ListNamespacesRequest
+	(*CollectRequest)(nil),             // 89: snapws.v1.CollectRequest
+	(*VerifyRequest)(nil),              // 90: snapws.v1.VerifyRequest
+	(*ListOpenMountsRequest)(nil),      // 91: snapws.v1.ListOpenMountsRequest
+	(*ListContendedPathsRequest)(nil),  // 92: snapws.v1.ListContendedPathsRequest
+	(*ListCheckpointsResponse)(nil),    // 93: snapws.v1.ListCheckpointsResponse
+	(*ListWorkspacesResponse)(nil),     // 94: snapws.v1.ListWorkspacesResponse
+	(*ReadLogResponse)(nil),            // 95: snapws.v1.ReadLogResponse
+	(*GenerationChanges)(nil),          // 96: snapws.v1.GenerationChanges
+	(*ReadPatchResponse)(nil),          // 97: snapws.v1.ReadPatchResponse
+	(*ListFilesResponse)(nil),          // 98: snapws.v1.ListFilesResponse
+	(*ReadFileResponse)(nil),           // 99: snapws.v1.ReadFileResponse
+	(*WorkspaceInfo)(nil),              // 100: snapws.v1.WorkspaceInfo
+	(*PurgeResponse)(nil),              // 101: snapws.v1.PurgeResponse
+	(*ListUsageResponse)(nil),          // 102: snapws.v1.ListUsageResponse
+	(*Quota)(nil),                      // 103: snapws.v1.Quota
+	(*ListQuotasResponse)(nil),         // 104: snapws.v1.ListQuotasResponse
+	(*Namespace)(nil),                  // 105: snapws.v1.Namespace
+	(*ListNamespacesResponse)(nil),     // 106: snapws.v1.ListNamespacesResponse
+	(*CollectResponse)(nil),            // 107: snapws.v1.CollectResponse
+	(*VerifyResponse)(nil),             // 108: snapws.v1.VerifyResponse
+	(*ClusterStatus)(nil),              // 109: snapws.v1.ClusterStatus
+	(*ListOpenMountsResponse)(nil),     // 110: snapws.v1.ListOpenMountsResponse
+	(*ListContendedPathsResponse)(nil), // 111: snapws.v1.ListContendedPathsResponse
 }
 var file_executor_proto_depIdxs = []int32{
-	4,  // 0: snapws.v1.CreateResponse.skipped:type_name -> snapws.v1.SkippedPath
-	4,  // 1: snapws.v1.CompareSourceResponse.skipped:type_name -> snapws.v1.SkippedPath
-	9,  // 2: snapws.v1.MountRequest.owner:type_name -> snapws.v1.Owner
-	55, // 3: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
-	56, // 4: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
-	57, // 5: snapws.v1.MountInfo.timings:type_name -> snapws.v1.MountInfo.TimingsEntry
-	60, // 6: snapws.v1.GetStatusResponse.changes:type_name -> snapws.v1.PathChange
-	4,  // 7: snapws.v1.GetStatusResponse.skipped:type_name -> snapws.v1.SkippedPath
-	0,  // 8: snapws.v1.CommitRequest.merge:type_name -> snapws.v1.MergeMode
-	1,  // 9: snapws.v1.CommitRequest.replayed_changes:type_name -> snapws.v1.ReplayedChanges
-	4,  // 10: snapws.v1.CommitResponse.skipped:type_name -> snapws.v1.SkippedPath
-	58, // 11: snapws.v1.CommitResponse.timings:type_name -> snapws.v1.CommitResponse.TimingsEntry
-	0,  // 12: snapws.v1.RebaseRequest.merge:type_name -> snapws.v1.MergeMode
-	4,  // 13: snapws.v1.RebaseResponse.skipped:type_name -> snapws.v1.SkippedPath
-	24, // 14: snapws.v1.UnmountResponse.unreported_commit:type_name -> snapws.v1.UnreportedCommit
-	61, // 15: snapws.v1.CheckpointResponse.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	4,  // 16: snapws.v1.CheckpointResponse.skipped:type_name -> snapws.v1.SkippedPath
-	59, // 17: snapws.v1.MountCheckpoint.labels:type_name -> snapws.v1.MountCheckpoint.LabelsEntry
-	61, // 18: snapws.v1.MountCheckpoint.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	62, // 19: snapws.v1.MountCheckpoint.error:type_name -> snapws.v1.Error
-	31, // 20: snapws.v1.CheckpointMountsResponse.mounts:type_name -> snapws.v1.MountCheckpoint
-	11, // 21: snapws.v1.ListMountsResponse.mounts:type_name -> snapws.v1.MountInfo
-	60, // 22: snapws.v1.DiffResponse.changes:type_name -> snapws.v1.PathChange
-	63, // 23: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
-	52, // 24: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
-	5,  // 25: snapws.v1.ExecutorService.Create:input_type -> snapws.v1.CreateRequest
-	7,  // 26: snapws.v1.ExecutorService.CompareSource:input_type -> snapws.v1.CompareSourceRequest
-	10, // 27: snapws.v1.ExecutorService.Mount:input_type -> snapws.v1.MountRequest
-	12, // 28: snapws.v1.ExecutorService.GetStatus:input_type -> snapws.v1.GetStatusRequest
-	14, // 29: snapws.v1.ExecutorService.Commit:input_type -> snapws.v1.CommitRequest
-	14, // 30: snapws.v1.ExecutorService.CommitPaths:input_type -> snapws.v1.CommitRequest
-	16, // 31: snapws.v1.ExecutorService.AcknowledgeCommit:input_type -> snapws.v1.AcknowledgeCommitRequest
-	18, // 32: snapws.v1.ExecutorService.LookupCommit:input_type -> snapws.v1.LookupCommitRequest
-	21, // 33: snapws.v1.ExecutorService.Rebase:input_type -> snapws.v1.RebaseRequest
-	23, // 34: snapws.v1.ExecutorService.Unmount:input_type -> snapws.v1.UnmountRequest
-	26, // 35: snapws.v1.ExecutorService.CancelMount:input_type -> snapws.v1.CancelMountRequest
-	27, // 36: snapws.v1.ExecutorService.Renew:input_type -> snapws.v1.RenewRequest
-	28, // 37: snapws.v1.ExecutorService.Checkpoint:input_type -> snapws.v1.CheckpointRequest
-	30, // 38: snapws.v1.ExecutorService.CheckpointMounts:input_type -> snapws.v1.CheckpointMountsRequest
-	64, // 39: snapws.v1.ExecutorService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
-	33, // 40: snapws.v1.ExecutorService.DeleteCheckpoint:input_type -> snapws.v1.DeleteCheckpointRequest
-	34, // 41: snapws.v1.ExecutorService.ListMounts:input_type -> snapws.v1.ListMountsRequest
-	36, // 42: snapws.v1.ExecutorService.ListProtectedPaths:input_type -> snapws.v1.ListProtectedPathsRequest
-	38, // 43: snapws.v1.ExecutorService.SetDraining:input_type -> snapws.v1.SetDrainingRequest
-	40, // 44: snapws.v1.ExecutorService.HoldReservation:input_type -> snapws.v1.HoldReservationRequest
-	42, // 45: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
-	65, // 46: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
-	66, // 47: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
-	44, // 48: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
-	67, // 49: snapws.v1.ExecutorService.Watch:input_type -> snapws.v1.WatchRequest
-	44, // 50: snapws.v1.ExecutorService.ReadPatch:input_type -> snapws.v1.DiffRequest
-	68, // 51: snapws.v1.ExecutorService.ListFiles:input_type -> snapws.v1.ListFilesRequest
-	69, // 52: snapws.v1.ExecutorService.ReadFile:input_type -> snapws.v1.ReadFileRequest
-	70, // 53: snapws.v1.ExecutorService.Put:input_type -> snapws.v1.UploadRequest
-	70, // 54: snapws.v1.ExecutorService.CreateFromTar:input_type -> snapws.v1.UploadRequest
-	46, // 55: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
-	47, // 56: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
-	48, // 57: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
-	2,  // 58: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
-	20, // 59: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.UndeleteRequest
-	71, // 60: snapws.v1.ExecutorService.Purge:input_type -> snapws.v1.PurgeRequest
-	72, // 61: snapws.v1.ExecutorService.ListUsage:input_type -> snapws.v1.ListUsageRequest
-	49, // 62: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
-	73, // 63: snapws.v1.ExecutorService.UpdateRules:input_type -> snapws.v1.UpdateRulesRequest
-	50, // 64: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
-	2,  // 65: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
-	2,  // 66: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
-	74, // 67: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
-	75, // 68: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
-	54, // 69: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
-	76, // 70: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	77, // 71: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
-	6,  // 72: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
-	8,  // 73: snapws.v1.ExecutorService.CompareSource:output_type -> snapws.v1.CompareSourceResponse
-	11, // 74: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
-	13, // 75: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
-	15, // 76: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
-	15, // 77: snapws.v1.ExecutorService.CommitPaths:output_type -> snapws.v1.CommitResponse
-	17, // 78: snapws.v1.ExecutorService.AcknowledgeCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
-	19, // 79: snapws.v1.ExecutorService.LookupCommit:output_type -> snapws.v1.LookupCommitResponse
-	22, // 80: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
-	25, // 81: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
-	25, // 82: snapws.v1.ExecutorService.CancelMount:output_type -> snapws.v1.UnmountResponse
-	11, // 83: snapws.v1.ExecutorService.Renew:output_type -> snapws.v1.MountInfo
-	29, // 84: snapws.v1.ExecutorService.Checkpoint:output_type -> snapws.v1.CheckpointResponse
-	32, // 85: snapws.v1.ExecutorService.CheckpointMounts:output_type -> snapws.v1.CheckpointMountsResponse
-	78, // 86: snapws.v1.ExecutorService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
-	61, // 87: snapws.v1.ExecutorService.DeleteCheckpoint:output_type -> snapws.v1.CheckpointInfo
-	35, // 88: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
-	37, // 89: snapws.v1.ExecutorService.ListProtectedPaths:output_type -> snapws.v1.ListProtectedPathsResponse
-	39, // 90: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
-	41, // 91: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
-	43, // 92: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
-	79, // 93: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	80, // 94: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	45, // 95: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
-	81, // 96: snapws.v1.ExecutorService.Watch:output_type -> snapws.v1.GenerationChanges
-	82, // 97: snapws.v1.ExecutorService.ReadPatch:output_type -> snapws.v1.ReadPatchResponse
-	83, // 98: snapws.v1.ExecutorService.ListFiles:output_type -> snapws.v1.ListFilesResponse
-	84, // 99: snapws.v1.ExecutorService.ReadFile:output_type -> snapws.v1.ReadFileResponse
-	15, // 100: snapws.v1.ExecutorService.Put:output_type -> snapws.v1.CommitResponse
-	6,  // 101: snapws.v1.ExecutorService.CreateFromTar:output_type -> snapws.v1.CreateResponse
-	6,  // 102: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
-	3,  // 103: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
-	3,  // 104: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
-	85, // 105: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
-	85, // 106: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
-	86, // 107: snapws.v1.ExecutorService.Purge:output_type -> snapws.v1.PurgeResponse
-	87, // 108: snapws.v1.ExecutorService.ListUsage:output_type -> snapws.v1.ListUsageResponse
-	63, // 109: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
-	63, // 110: snapws.v1.ExecutorService.UpdateRules:output_type -> snapws.v1.PathRules
-	51, // 111: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
-	3,  // 112: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
-	53, // 113: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
-	88, // 114: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
-	89, // 115: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
-	90, // 116: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
-	91, // 117: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	92, // 118: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
-	72, // [72:119] is the sub-list for method output_type
-	25, // [25:72] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	4,   // 0: snapws.v1.CreateResponse.skipped:type_name -> snapws.v1.SkippedPath
+	4,   // 1: snapws.v1.CompareSourceResponse.skipped:type_name -> snapws.v1.SkippedPath
+	9,   // 2: snapws.v1.MountRequest.owner:type_name -> snapws.v1.Owner
+	63,  // 3: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
+	11,  // 4: snapws.v1.MountRequest.run_preconditions:type_name -> snapws.v1.RunPreconditions
+	64,  // 5: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
+	65,  // 6: snapws.v1.MountInfo.timings:type_name -> snapws.v1.MountInfo.TimingsEntry
+	68,  // 7: snapws.v1.GetStatusResponse.changes:type_name -> snapws.v1.PathChange
+	4,   // 8: snapws.v1.GetStatusResponse.skipped:type_name -> snapws.v1.SkippedPath
+	69,  // 9: snapws.v1.CommitRequest.merge:type_name -> snapws.v1.MergeMode
+	0,   // 10: snapws.v1.CommitRequest.replayed_changes:type_name -> snapws.v1.ReplayedChanges
+	4,   // 11: snapws.v1.CommitResponse.skipped:type_name -> snapws.v1.SkippedPath
+	66,  // 12: snapws.v1.CommitResponse.timings:type_name -> snapws.v1.CommitResponse.TimingsEntry
+	16,  // 13: snapws.v1.MergeRequest.options:type_name -> snapws.v1.CommitRequest
+	69,  // 14: snapws.v1.RebaseRequest.merge:type_name -> snapws.v1.MergeMode
+	1,   // 15: snapws.v1.RebaseRequest.deletions:type_name -> snapws.v1.Deletions
+	4,   // 16: snapws.v1.RebaseResponse.skipped:type_name -> snapws.v1.SkippedPath
+	30,  // 17: snapws.v1.UnmountResponse.unreported_commit:type_name -> snapws.v1.UnreportedCommit
+	70,  // 18: snapws.v1.CheckpointResponse.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	4,   // 19: snapws.v1.CheckpointResponse.skipped:type_name -> snapws.v1.SkippedPath
+	67,  // 20: snapws.v1.MountCheckpoint.labels:type_name -> snapws.v1.MountCheckpoint.LabelsEntry
+	70,  // 21: snapws.v1.MountCheckpoint.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	71,  // 22: snapws.v1.MountCheckpoint.error:type_name -> snapws.v1.Error
+	37,  // 23: snapws.v1.CheckpointMountsResponse.mounts:type_name -> snapws.v1.MountCheckpoint
+	12,  // 24: snapws.v1.ListMountsResponse.mounts:type_name -> snapws.v1.MountInfo
+	68,  // 25: snapws.v1.DiffResponse.changes:type_name -> snapws.v1.PathChange
+	72,  // 26: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
+	58,  // 27: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
+	5,   // 28: snapws.v1.ExecutorService.Create:input_type -> snapws.v1.CreateRequest
+	7,   // 29: snapws.v1.ExecutorService.CompareSource:input_type -> snapws.v1.CompareSourceRequest
+	10,  // 30: snapws.v1.ExecutorService.Mount:input_type -> snapws.v1.MountRequest
+	14,  // 31: snapws.v1.ExecutorService.GetStatus:input_type -> snapws.v1.GetStatusRequest
+	16,  // 32: snapws.v1.ExecutorService.BeginCommit:input_type -> snapws.v1.CommitRequest
+	16,  // 33: snapws.v1.ExecutorService.Commit:input_type -> snapws.v1.CommitRequest
+	16,  // 34: snapws.v1.ExecutorService.CommitPaths:input_type -> snapws.v1.CommitRequest
+	22,  // 35: snapws.v1.ExecutorService.AcknowledgeCommit:input_type -> snapws.v1.AcknowledgeCommitRequest
+	20,  // 36: snapws.v1.ExecutorService.AbortCommit:input_type -> snapws.v1.AbortCommitRequest
+	22,  // 37: snapws.v1.ExecutorService.CancelCommit:input_type -> snapws.v1.AcknowledgeCommitRequest
+	24,  // 38: snapws.v1.ExecutorService.LookupCommit:input_type -> snapws.v1.LookupCommitRequest
+	13,  // 39: snapws.v1.ExecutorService.Check:input_type -> snapws.v1.CheckRequest
+	27,  // 40: snapws.v1.ExecutorService.Rebase:input_type -> snapws.v1.RebaseRequest
+	29,  // 41: snapws.v1.ExecutorService.Unmount:input_type -> snapws.v1.UnmountRequest
+	32,  // 42: snapws.v1.ExecutorService.CancelMount:input_type -> snapws.v1.CancelMountRequest
+	33,  // 43: snapws.v1.ExecutorService.Renew:input_type -> snapws.v1.RenewRequest
+	34,  // 44: snapws.v1.ExecutorService.Checkpoint:input_type -> snapws.v1.CheckpointRequest
+	36,  // 45: snapws.v1.ExecutorService.CheckpointMounts:input_type -> snapws.v1.CheckpointMountsRequest
+	73,  // 46: snapws.v1.ExecutorService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
+	39,  // 47: snapws.v1.ExecutorService.DeleteCheckpoint:input_type -> snapws.v1.DeleteCheckpointRequest
+	40,  // 48: snapws.v1.ExecutorService.ListMounts:input_type -> snapws.v1.ListMountsRequest
+	42,  // 49: snapws.v1.ExecutorService.ListProtectedPaths:input_type -> snapws.v1.ListProtectedPathsRequest
+	44,  // 50: snapws.v1.ExecutorService.SetDraining:input_type -> snapws.v1.SetDrainingRequest
+	46,  // 51: snapws.v1.ExecutorService.HoldReservation:input_type -> snapws.v1.HoldReservationRequest
+	48,  // 52: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
+	74,  // 53: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
+	75,  // 54: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
+	50,  // 55: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
+	76,  // 56: snapws.v1.ExecutorService.Watch:input_type -> snapws.v1.WatchRequest
+	50,  // 57: snapws.v1.ExecutorService.ReadPatch:input_type -> snapws.v1.DiffRequest
+	77,  // 58: snapws.v1.ExecutorService.ListFiles:input_type -> snapws.v1.ListFilesRequest
+	78,  // 59: snapws.v1.ExecutorService.ReadFile:input_type -> snapws.v1.ReadFileRequest
+	79,  // 60: snapws.v1.ExecutorService.CommitFiles:input_type -> snapws.v1.UploadRequest
+	79,  // 61: snapws.v1.ExecutorService.Put:input_type -> snapws.v1.UploadRequest
+	18,  // 62: snapws.v1.ExecutorService.Merge:input_type -> snapws.v1.MergeRequest
+	79,  // 63: snapws.v1.ExecutorService.CreateFromTar:input_type -> snapws.v1.UploadRequest
+	52,  // 64: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
+	53,  // 65: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
+	54,  // 66: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
+	2,   // 67: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
+	26,  // 68: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.UndeleteRequest
+	80,  // 69: snapws.v1.ExecutorService.Purge:input_type -> snapws.v1.PurgeRequest
+	81,  // 70: snapws.v1.ExecutorService.ListUsage:input_type -> snapws.v1.ListUsageRequest
+	55,  // 71: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
+	82,  // 72: snapws.v1.ExecutorService.UpdateRules:input_type -> snapws.v1.UpdateRulesRequest
+	83,  // 73: snapws.v1.ExecutorService.UpdateLabels:input_type -> snapws.v1.UpdateLabelsRequest
+	84,  // 74: snapws.v1.ExecutorService.UpdateConfiguration:input_type -> snapws.v1.UpdateConfigurationRequest
+	85,  // 75: snapws.v1.ExecutorService.SetQuota:input_type -> snapws.v1.SetQuotaRequest
+	86,  // 76: snapws.v1.ExecutorService.ListQuotas:input_type -> snapws.v1.ListQuotasRequest
+	87,  // 77: snapws.v1.ExecutorService.CreateNamespace:input_type -> snapws.v1.CreateNamespaceRequest
+	88,  // 78: snapws.v1.ExecutorService.ListNamespaces:input_type -> snapws.v1.ListNamespacesRequest
+	56,  // 79: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
+	2,   // 80: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
+	2,   // 81: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
+	89,  // 82: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
+	90,  // 83: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
+	60,  // 84: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
+	61,  // 85: snapws.v1.ExecutorService.CheckStop:input_type -> snapws.v1.CheckStopRequest
+	91,  // 86: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	92,  // 87: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
+	6,   // 88: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
+	8,   // 89: snapws.v1.ExecutorService.CompareSource:output_type -> snapws.v1.CompareSourceResponse
+	12,  // 90: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
+	15,  // 91: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
+	19,  // 92: snapws.v1.ExecutorService.BeginCommit:output_type -> snapws.v1.BeginCommitResponse
+	17,  // 93: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
+	17,  // 94: snapws.v1.ExecutorService.CommitPaths:output_type -> snapws.v1.CommitResponse
+	23,  // 95: snapws.v1.ExecutorService.AcknowledgeCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
+	21,  // 96: snapws.v1.ExecutorService.AbortCommit:output_type -> snapws.v1.AbortCommitResponse
+	23,  // 97: snapws.v1.ExecutorService.CancelCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
+	25,  // 98: snapws.v1.ExecutorService.LookupCommit:output_type -> snapws.v1.LookupCommitResponse
+	3,   // 99: snapws.v1.ExecutorService.Check:output_type -> snapws.v1.GenerationResponse
+	28,  // 100: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
+	31,  // 101: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
+	31,  // 102: snapws.v1.ExecutorService.CancelMount:output_type -> snapws.v1.UnmountResponse
+	12,  // 103: snapws.v1.ExecutorService.Renew:output_type -> snapws.v1.MountInfo
+	35,  // 104: snapws.v1.ExecutorService.Checkpoint:output_type -> snapws.v1.CheckpointResponse
+	38,  // 105: snapws.v1.ExecutorService.CheckpointMounts:output_type -> snapws.v1.CheckpointMountsResponse
+	93,  // 106: snapws.v1.ExecutorService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
+	70,  // 107: snapws.v1.ExecutorService.DeleteCheckpoint:output_type -> snapws.v1.CheckpointInfo
+	41,  // 108: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
+	43,  // 109: snapws.v1.ExecutorService.ListProtectedPaths:output_type -> snapws.v1.ListProtectedPathsResponse
+	45,  // 110: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
+	47,  // 111: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
+	49,  // 112: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
+	94,  // 113: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	95,  // 114: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	51,  // 115: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
+	96,  // 116: snapws.v1.ExecutorService.Watch:output_type -> snapws.v1.GenerationChanges
+	97,  // 117: snapws.v1.ExecutorService.ReadPatch:output_type -> snapws.v1.ReadPatchResponse
+	98,  // 118: snapws.v1.ExecutorService.ListFiles:output_type -> snapws.v1.ListFilesResponse
+	99,  // 119: snapws.v1.ExecutorService.ReadFile:output_type -> snapws.v1.ReadFileResponse
+	17,  // 120: snapws.v1.ExecutorService.CommitFiles:output_type -> snapws.v1.CommitResponse
+	17,  // 121: snapws.v1.ExecutorService.Put:output_type -> snapws.v1.CommitResponse
+	17,  // 122: snapws.v1.ExecutorService.Merge:output_type -> snapws.v1.CommitResponse
+	6,   // 123: snapws.v1.ExecutorService.CreateFromTar:output_type -> snapws.v1.CreateResponse
+	6,   // 124: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
+	3,   // 125: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
+	3,   // 126: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
+	100, // 127: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
+	100, // 128: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
+	101, // 129: snapws.v1.ExecutorService.Purge:output_type -> snapws.v1.PurgeResponse
+	102, // 130: snapws.v1.ExecutorService.ListUsage:output_type -> snapws.v1.ListUsageResponse
+	72,  // 131: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
+	72,  // 132: snapws.v1.ExecutorService.UpdateRules:output_type -> snapws.v1.PathRules
+	72,  // 133: snapws.v1.ExecutorService.UpdateLabels:output_type -> snapws.v1.PathRules
+	72,  // 134: snapws.v1.ExecutorService.UpdateConfiguration:output_type -> snapws.v1.PathRules
+	103, // 135: snapws.v1.ExecutorService.SetQuota:output_type -> snapws.v1.Quota
+	104, // 136: snapws.v1.ExecutorService.ListQuotas:output_type -> snapws.v1.ListQuotasResponse
+	105, // 137: snapws.v1.ExecutorService.CreateNamespace:output_type -> snapws.v1.Namespace
+	106, // 138: snapws.v1.ExecutorService.ListNamespaces:output_type -> snapws.v1.ListNamespacesResponse
+	57,  // 139: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
+	3,   // 140: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
+	59,  // 141: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
+	107, // 142: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
+	108, // 143: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
+	109, // 144: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
+	62,  // 145: snapws.v1.ExecutorService.CheckStop:output_type -> snapws.v1.CheckStopResponse
+	110, // 146: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	111, // 147: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
+	88,  // [88:148] is the sub-list for method output_type
+	28,  // [28:88] is the sub-list for method input_type
+	28,  // [28:28] is the sub-list for extension type_name
+	28,  // [28:28] is the sub-list for extension extendee
+	0,   // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_executor_proto_init() }
@@ -4051,24 +4792,26 @@ func file_executor_proto_init() {
 	if File_executor_proto != nil {
 		return
 	}
+	file_cell_proto_init()
 	file_checkpoint_proto_init()
 	file_cluster_proto_init()
 	file_common_proto_init()
 	file_files_proto_init()
 	file_purge_proto_init()
+	file_quota_proto_init()
 	file_rules_proto_init()
 	file_storage_proto_init()
 	file_usage_proto_init()
 	file_watch_proto_init()
-	file_executor_proto_msgTypes[25].OneofWrappers = []any{}
-	file_executor_proto_msgTypes[47].OneofWrappers = []any{}
+	file_executor_proto_msgTypes[31].OneofWrappers = []any{}
+	file_executor_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_executor_proto_rawDesc), len(file_executor_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   58,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

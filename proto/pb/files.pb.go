@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type MergeMode int32
+
+const (
+	MergeMode_MERGE_MODE_NONE  MergeMode = 0
+	MergeMode_MERGE_MODE_TEXT  MergeMode = 1
+	MergeMode_MERGE_MODE_UNION MergeMode = 2
+)
+
+// Enum value maps for MergeMode.
+var (
+	MergeMode_name = map[int32]string{
+		0: "MERGE_MODE_NONE",
+		1: "MERGE_MODE_TEXT",
+		2: "MERGE_MODE_UNION",
+	}
+	MergeMode_value = map[string]int32{
+		"MERGE_MODE_NONE":  0,
+		"MERGE_MODE_TEXT":  1,
+		"MERGE_MODE_UNION": 2,
+	}
+)
+
+func (x MergeMode) Enum() *MergeMode {
+	p := new(MergeMode)
+	*p = x
+	return p
+}
+
+func (x MergeMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MergeMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_files_proto_enumTypes[0].Descriptor()
+}
+
+func (MergeMode) Type() protoreflect.EnumType {
+	return &file_files_proto_enumTypes[0]
+}
+
+func (x MergeMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MergeMode.Descriptor instead.
+func (MergeMode) EnumDescriptor() ([]byte, []int) {
+	return file_files_proto_rawDescGZIP(), []int{0}
+}
+
 type PathScope int32
 
 const (
@@ -56,11 +105,11 @@ func (x PathScope) String() string {
 }
 
 func (PathScope) Descriptor() protoreflect.EnumDescriptor {
-	return file_files_proto_enumTypes[0].Descriptor()
+	return file_files_proto_enumTypes[1].Descriptor()
 }
 
 func (PathScope) Type() protoreflect.EnumType {
-	return &file_files_proto_enumTypes[0]
+	return &file_files_proto_enumTypes[1]
 }
 
 func (x PathScope) Number() protoreflect.EnumNumber {
@@ -69,7 +118,7 @@ func (x PathScope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PathScope.Descriptor instead.
 func (PathScope) EnumDescriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{0}
+	return file_files_proto_rawDescGZIP(), []int{1}
 }
 
 type ListFilesRequest struct {
@@ -78,8 +127,10 @@ type ListFilesRequest struct {
 	// 0 for the newest.
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// A directory, whose children are listed, or any other entry, which is listed itself. Empty for the root.
-	Path          []byte `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	Recursive     bool   `protobuf:"varint,4,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	Path      []byte `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Recursive bool   `protobuf:"varint,4,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	// The ID of a checkpoint to read. generation is then 0, or the largest value, for which an older server answers not_found.
+	Checkpoint    string `protobuf:"bytes,10,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +191,13 @@ func (x *ListFilesRequest) GetRecursive() bool {
 		return x.Recursive
 	}
 	return false
+}
+
+func (x *ListFilesRequest) GetCheckpoint() string {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return ""
 }
 
 // A stream has at least one, and is in path order.
@@ -305,7 +363,9 @@ type ReadFileRequest struct {
 	Path       []byte `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	Offset     int64  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Unset for the rest of the file.
-	Length        *int64 `protobuf:"varint,5,opt,name=length,proto3,oneof" json:"length,omitempty"`
+	Length *int64 `protobuf:"varint,5,opt,name=length,proto3,oneof" json:"length,omitempty"`
+	// As in ListFilesRequest.
+	Checkpoint    string `protobuf:"bytes,10,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +433,13 @@ func (x *ReadFileRequest) GetLength() int64 {
 		return *x.Length
 	}
 	return 0
+}
+
+func (x *ReadFileRequest) GetCheckpoint() string {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return ""
 }
 
 // A stream has at least one.
@@ -504,8 +571,11 @@ type UploadRequest struct {
 	//
 	//	*UploadRequest_Put
 	//	*UploadRequest_Create
+	//	*UploadRequest_CommitFiles
 	Request isUploadRequest_Request `protobuf_oneof:"request"`
-	Data    []byte                  `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// Only for CommitFiles. It starts a change, whose content is the data of this and the following messages.
+	File *FileChange `protobuf:"bytes,6,opt,name=file,proto3" json:"file,omitempty"`
+	Data []byte      `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// A stream that ends without this was interrupted, and changes nothing.
 	IsLast        bool `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -567,6 +637,22 @@ func (x *UploadRequest) GetCreate() *CreateFromTarRequest {
 	return nil
 }
 
+func (x *UploadRequest) GetCommitFiles() *CommitFilesRequest {
+	if x != nil {
+		if x, ok := x.Request.(*UploadRequest_CommitFiles); ok {
+			return x.CommitFiles
+		}
+	}
+	return nil
+}
+
+func (x *UploadRequest) GetFile() *FileChange {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
 func (x *UploadRequest) GetData() []byte {
 	if x != nil {
 		return x.Data
@@ -593,9 +679,204 @@ type UploadRequest_Create struct {
 	Create *CreateFromTarRequest `protobuf:"bytes,2,opt,name=create,proto3,oneof"`
 }
 
+type UploadRequest_CommitFiles struct {
+	CommitFiles *CommitFilesRequest `protobuf:"bytes,5,opt,name=commit_files,json=commitFiles,proto3,oneof"`
+}
+
 func (*UploadRequest_Put) isUploadRequest_Request() {}
 
 func (*UploadRequest_Create) isUploadRequest_Request() {}
+
+func (*UploadRequest_CommitFiles) isUploadRequest_Request() {}
+
+type CommitFilesRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	// As in PutRequest.
+	BaseGeneration uint64 `protobuf:"varint,2,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
+	GenerationId   []byte `protobuf:"bytes,3,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	WorkspaceId    []byte `protobuf:"bytes,4,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// As in CommitRequest.
+	Message          string    `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	Author           string    `protobuf:"bytes,6,opt,name=author,proto3" json:"author,omitempty"`
+	RequestKey       string    `protobuf:"bytes,7,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	Merge            MergeMode `protobuf:"varint,8,opt,name=merge,proto3,enum=snapws.v1.MergeMode" json:"merge,omitempty"`
+	RequireUnchanged [][]byte  `protobuf:"bytes,9,rep,name=require_unchanged,json=requireUnchanged,proto3" json:"require_unchanged,omitempty"`
+	RequireHead      bool      `protobuf:"varint,10,opt,name=require_head,json=requireHead,proto3" json:"require_head,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CommitFilesRequest) Reset() {
+	*x = CommitFilesRequest{}
+	mi := &file_files_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitFilesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitFilesRequest) ProtoMessage() {}
+
+func (x *CommitFilesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_files_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitFilesRequest.ProtoReflect.Descriptor instead.
+func (*CommitFilesRequest) Descriptor() ([]byte, []int) {
+	return file_files_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CommitFilesRequest) GetWorkspace() string {
+	if x != nil {
+		return x.Workspace
+	}
+	return ""
+}
+
+func (x *CommitFilesRequest) GetBaseGeneration() uint64 {
+	if x != nil {
+		return x.BaseGeneration
+	}
+	return 0
+}
+
+func (x *CommitFilesRequest) GetGenerationId() []byte {
+	if x != nil {
+		return x.GenerationId
+	}
+	return nil
+}
+
+func (x *CommitFilesRequest) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *CommitFilesRequest) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *CommitFilesRequest) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *CommitFilesRequest) GetRequestKey() string {
+	if x != nil {
+		return x.RequestKey
+	}
+	return ""
+}
+
+func (x *CommitFilesRequest) GetMerge() MergeMode {
+	if x != nil {
+		return x.Merge
+	}
+	return MergeMode_MERGE_MODE_NONE
+}
+
+func (x *CommitFilesRequest) GetRequireUnchanged() [][]byte {
+	if x != nil {
+		return x.RequireUnchanged
+	}
+	return nil
+}
+
+func (x *CommitFilesRequest) GetRequireHead() bool {
+	if x != nil {
+		return x.RequireHead
+	}
+	return false
+}
+
+// The changes of a CommitFiles apply to its base in order.
+type FileChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Deletes a file or a symbolic link, and with recursive also a directory and its descendants.
+	Delete    bool `protobuf:"varint,2,opt,name=delete,proto3" json:"delete,omitempty"`
+	Recursive bool `protobuf:"varint,3,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	// The permission bits of a write. Unset for those of the existing file, or else 0644.
+	Mode          *uint32 `protobuf:"varint,4,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileChange) Reset() {
+	*x = FileChange{}
+	mi := &file_files_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileChange) ProtoMessage() {}
+
+func (x *FileChange) ProtoReflect() protoreflect.Message {
+	mi := &file_files_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
+func (*FileChange) Descriptor() ([]byte, []int) {
+	return file_files_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FileChange) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *FileChange) GetDelete() bool {
+	if x != nil {
+		return x.Delete
+	}
+	return false
+}
+
+func (x *FileChange) GetRecursive() bool {
+	if x != nil {
+		return x.Recursive
+	}
+	return false
+}
+
+func (x *FileChange) GetMode() uint32 {
+	if x != nil && x.Mode != nil {
+		return *x.Mode
+	}
+	return 0
+}
 
 type PutRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -617,7 +898,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_files_proto_msgTypes[7]
+	mi := &file_files_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +910,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[7]
+	mi := &file_files_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +923,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{7}
+	return file_files_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PutRequest) GetWorkspace() string {
@@ -709,16 +990,18 @@ func (x *PutRequest) GetGenerationId() []byte {
 }
 
 type CreateFromTarRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Workspace     string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
-	RequestKey    string                 `protobuf:"bytes,2,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Workspace  string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	RequestKey string                 `protobuf:"bytes,2,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	// As in UpdateConfigurationRequest.
+	Profile       string `protobuf:"bytes,3,opt,name=profile,proto3" json:"profile,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateFromTarRequest) Reset() {
 	*x = CreateFromTarRequest{}
-	mi := &file_files_proto_msgTypes[8]
+	mi := &file_files_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +1013,7 @@ func (x *CreateFromTarRequest) String() string {
 func (*CreateFromTarRequest) ProtoMessage() {}
 
 func (x *CreateFromTarRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[8]
+	mi := &file_files_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +1026,7 @@ func (x *CreateFromTarRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateFromTarRequest.ProtoReflect.Descriptor instead.
 func (*CreateFromTarRequest) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{8}
+	return file_files_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateFromTarRequest) GetWorkspace() string {
@@ -756,6 +1039,13 @@ func (x *CreateFromTarRequest) GetWorkspace() string {
 func (x *CreateFromTarRequest) GetRequestKey() string {
 	if x != nil {
 		return x.RequestKey
+	}
+	return ""
+}
+
+func (x *CreateFromTarRequest) GetProfile() string {
+	if x != nil {
+		return x.Profile
 	}
 	return ""
 }
@@ -775,7 +1065,7 @@ type ReadPathRequest struct {
 
 func (x *ReadPathRequest) Reset() {
 	*x = ReadPathRequest{}
-	mi := &file_files_proto_msgTypes[9]
+	mi := &file_files_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +1077,7 @@ func (x *ReadPathRequest) String() string {
 func (*ReadPathRequest) ProtoMessage() {}
 
 func (x *ReadPathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[9]
+	mi := &file_files_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +1090,7 @@ func (x *ReadPathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPathRequest.ProtoReflect.Descriptor instead.
 func (*ReadPathRequest) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{9}
+	return file_files_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadPathRequest) GetMinIndex() uint64 {
@@ -852,7 +1142,7 @@ type ReadPathResponse struct {
 
 func (x *ReadPathResponse) Reset() {
 	*x = ReadPathResponse{}
-	mi := &file_files_proto_msgTypes[10]
+	mi := &file_files_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1154,7 @@ func (x *ReadPathResponse) String() string {
 func (*ReadPathResponse) ProtoMessage() {}
 
 func (x *ReadPathResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[10]
+	mi := &file_files_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1167,7 @@ func (x *ReadPathResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPathResponse.ProtoReflect.Descriptor instead.
 func (*ReadPathResponse) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{10}
+	return file_files_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadPathResponse) GetIndex() uint64 {
@@ -919,14 +1209,18 @@ var File_files_proto protoreflect.FileDescriptor
 
 const file_files_proto_rawDesc = "" +
 	"\n" +
-	"\vfiles.proto\x12\tsnapws.v1\x1a\fcommon.proto\"\x82\x01\n" +
+	"\vfiles.proto\x12\tsnapws.v1\x1a\fcommon.proto\"\xa2\x01\n" +
 	"\x10ListFilesRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x12\x1c\n" +
-	"\trecursive\x18\x04 \x01(\bR\trecursive\"\xaa\x01\n" +
+	"\trecursive\x18\x04 \x01(\bR\trecursive\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\n" +
+	" \x01(\tR\n" +
+	"checkpoint\"\xaa\x01\n" +
 	"\x11ListFilesResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -941,7 +1235,7 @@ const file_files_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\rR\x04mode\x12\x1f\n" +
 	"\vmodified_ns\x18\x05 \x01(\x12R\n" +
 	"modifiedNs\x12\x16\n" +
-	"\x06target\x18\x06 \x01(\fR\x06target\"\xa3\x01\n" +
+	"\x06target\x18\x06 \x01(\fR\x06target\"\xc3\x01\n" +
 	"\x0fReadFileRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1e\n" +
 	"\n" +
@@ -949,7 +1243,11 @@ const file_files_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x1b\n" +
-	"\x06length\x18\x05 \x01(\x03H\x00R\x06length\x88\x01\x01B\t\n" +
+	"\x06length\x18\x05 \x01(\x03H\x00R\x06length\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\n" +
+	" \x01(\tR\n" +
+	"checkpointB\t\n" +
 	"\a_length\"\xab\x01\n" +
 	"\x10ReadFileResponse\x12\x1e\n" +
 	"\n" +
@@ -960,13 +1258,35 @@ const file_files_proto_rawDesc = "" +
 	"\fworkspace_id\x18\x04 \x01(\fR\vworkspaceId\x12#\n" +
 	"\rgeneration_id\x18\x05 \x01(\fR\fgenerationId\"'\n" +
 	"\x11ReadPatchResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xad\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x9c\x02\n" +
 	"\rUploadRequest\x12)\n" +
 	"\x03put\x18\x01 \x01(\v2\x15.snapws.v1.PutRequestH\x00R\x03put\x129\n" +
-	"\x06create\x18\x02 \x01(\v2\x1f.snapws.v1.CreateFromTarRequestH\x00R\x06create\x12\x12\n" +
+	"\x06create\x18\x02 \x01(\v2\x1f.snapws.v1.CreateFromTarRequestH\x00R\x06create\x12B\n" +
+	"\fcommit_files\x18\x05 \x01(\v2\x1d.snapws.v1.CommitFilesRequestH\x00R\vcommitFiles\x12)\n" +
+	"\x04file\x18\x06 \x01(\v2\x15.snapws.v1.FileChangeR\x04file\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_last\x18\x04 \x01(\bR\x06isLastB\t\n" +
-	"\arequest\"\x9a\x02\n" +
+	"\arequest\"\xf2\x02\n" +
+	"\x12CommitFilesRequest\x12\x1c\n" +
+	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12'\n" +
+	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12#\n" +
+	"\rgeneration_id\x18\x03 \x01(\fR\fgenerationId\x12!\n" +
+	"\fworkspace_id\x18\x04 \x01(\fR\vworkspaceId\x12\x18\n" +
+	"\amessage\x18\x05 \x01(\tR\amessage\x12\x16\n" +
+	"\x06author\x18\x06 \x01(\tR\x06author\x12\x1f\n" +
+	"\vrequest_key\x18\a \x01(\tR\n" +
+	"requestKey\x12*\n" +
+	"\x05merge\x18\b \x01(\x0e2\x14.snapws.v1.MergeModeR\x05merge\x12+\n" +
+	"\x11require_unchanged\x18\t \x03(\fR\x10requireUnchanged\x12!\n" +
+	"\frequire_head\x18\n" +
+	" \x01(\bR\vrequireHead\"x\n" +
+	"\n" +
+	"FileChange\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
+	"\x06delete\x18\x02 \x01(\bR\x06delete\x12\x1c\n" +
+	"\trecursive\x18\x03 \x01(\bR\trecursive\x12\x17\n" +
+	"\x04mode\x18\x04 \x01(\rH\x00R\x04mode\x88\x01\x01B\a\n" +
+	"\x05_mode\"\x9a\x02\n" +
 	"\n" +
 	"PutRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x12\n" +
@@ -978,11 +1298,12 @@ const file_files_proto_rawDesc = "" +
 	"\vrequest_key\x18\a \x01(\tR\n" +
 	"requestKey\x12!\n" +
 	"\fworkspace_id\x18\b \x01(\fR\vworkspaceId\x12#\n" +
-	"\rgeneration_id\x18\t \x01(\fR\fgenerationId\"U\n" +
+	"\rgeneration_id\x18\t \x01(\fR\fgenerationId\"o\n" +
 	"\x14CreateFromTarRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1f\n" +
 	"\vrequest_key\x18\x02 \x01(\tR\n" +
-	"requestKey\"\xac\x01\n" +
+	"requestKey\x12\x18\n" +
+	"\aprofile\x18\x03 \x01(\tR\aprofile\"\xac\x01\n" +
 	"\x0fReadPathRequest\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12\x1c\n" +
 	"\tworkspace\x18\x02 \x01(\tR\tworkspace\x12\x1e\n" +
@@ -998,7 +1319,11 @@ const file_files_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\v2\x19.snapws.v1.GenerationInfoR\n" +
 	"generation\x12&\n" +
 	"\x05entry\x18\x04 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x122\n" +
-	"\vdescendants\x18\x05 \x03(\v2\x10.snapws.v1.EntryR\vdescendants*V\n" +
+	"\vdescendants\x18\x05 \x03(\v2\x10.snapws.v1.EntryR\vdescendants*K\n" +
+	"\tMergeMode\x12\x13\n" +
+	"\x0fMERGE_MODE_NONE\x10\x00\x12\x13\n" +
+	"\x0fMERGE_MODE_TEXT\x10\x01\x12\x14\n" +
+	"\x10MERGE_MODE_UNION\x10\x02*V\n" +
 	"\tPathScope\x12\x14\n" +
 	"\x10PATH_SCOPE_ENTRY\x10\x00\x12\x17\n" +
 	"\x13PATH_SCOPE_CHILDREN\x10\x01\x12\x1a\n" +
@@ -1016,39 +1341,45 @@ func file_files_proto_rawDescGZIP() []byte {
 	return file_files_proto_rawDescData
 }
 
-var file_files_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_files_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_files_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_files_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_files_proto_goTypes = []any{
-	(PathScope)(0),               // 0: snapws.v1.PathScope
-	(*ListFilesRequest)(nil),     // 1: snapws.v1.ListFilesRequest
-	(*ListFilesResponse)(nil),    // 2: snapws.v1.ListFilesResponse
-	(*FileInfo)(nil),             // 3: snapws.v1.FileInfo
-	(*ReadFileRequest)(nil),      // 4: snapws.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),     // 5: snapws.v1.ReadFileResponse
-	(*ReadPatchResponse)(nil),    // 6: snapws.v1.ReadPatchResponse
-	(*UploadRequest)(nil),        // 7: snapws.v1.UploadRequest
-	(*PutRequest)(nil),           // 8: snapws.v1.PutRequest
-	(*CreateFromTarRequest)(nil), // 9: snapws.v1.CreateFromTarRequest
-	(*ReadPathRequest)(nil),      // 10: snapws.v1.ReadPathRequest
-	(*ReadPathResponse)(nil),     // 11: snapws.v1.ReadPathResponse
-	(*WorkspaceInfo)(nil),        // 12: snapws.v1.WorkspaceInfo
-	(*GenerationInfo)(nil),       // 13: snapws.v1.GenerationInfo
-	(*Entry)(nil),                // 14: snapws.v1.Entry
+	(MergeMode)(0),               // 0: snapws.v1.MergeMode
+	(PathScope)(0),               // 1: snapws.v1.PathScope
+	(*ListFilesRequest)(nil),     // 2: snapws.v1.ListFilesRequest
+	(*ListFilesResponse)(nil),    // 3: snapws.v1.ListFilesResponse
+	(*FileInfo)(nil),             // 4: snapws.v1.FileInfo
+	(*ReadFileRequest)(nil),      // 5: snapws.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),     // 6: snapws.v1.ReadFileResponse
+	(*ReadPatchResponse)(nil),    // 7: snapws.v1.ReadPatchResponse
+	(*UploadRequest)(nil),        // 8: snapws.v1.UploadRequest
+	(*CommitFilesRequest)(nil),   // 9: snapws.v1.CommitFilesRequest
+	(*FileChange)(nil),           // 10: snapws.v1.FileChange
+	(*PutRequest)(nil),           // 11: snapws.v1.PutRequest
+	(*CreateFromTarRequest)(nil), // 12: snapws.v1.CreateFromTarRequest
+	(*ReadPathRequest)(nil),      // 13: snapws.v1.ReadPathRequest
+	(*ReadPathResponse)(nil),     // 14: snapws.v1.ReadPathResponse
+	(*WorkspaceInfo)(nil),        // 15: snapws.v1.WorkspaceInfo
+	(*GenerationInfo)(nil),       // 16: snapws.v1.GenerationInfo
+	(*Entry)(nil),                // 17: snapws.v1.Entry
 }
 var file_files_proto_depIdxs = []int32{
-	3,  // 0: snapws.v1.ListFilesResponse.entries:type_name -> snapws.v1.FileInfo
-	8,  // 1: snapws.v1.UploadRequest.put:type_name -> snapws.v1.PutRequest
-	9,  // 2: snapws.v1.UploadRequest.create:type_name -> snapws.v1.CreateFromTarRequest
-	0,  // 3: snapws.v1.ReadPathRequest.scope:type_name -> snapws.v1.PathScope
-	12, // 4: snapws.v1.ReadPathResponse.workspace:type_name -> snapws.v1.WorkspaceInfo
-	13, // 5: snapws.v1.ReadPathResponse.generation:type_name -> snapws.v1.GenerationInfo
-	14, // 6: snapws.v1.ReadPathResponse.entry:type_name -> snapws.v1.Entry
-	14, // 7: snapws.v1.ReadPathResponse.descendants:type_name -> snapws.v1.Entry
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 0: snapws.v1.ListFilesResponse.entries:type_name -> snapws.v1.FileInfo
+	11, // 1: snapws.v1.UploadRequest.put:type_name -> snapws.v1.PutRequest
+	12, // 2: snapws.v1.UploadRequest.create:type_name -> snapws.v1.CreateFromTarRequest
+	9,  // 3: snapws.v1.UploadRequest.commit_files:type_name -> snapws.v1.CommitFilesRequest
+	10, // 4: snapws.v1.UploadRequest.file:type_name -> snapws.v1.FileChange
+	0,  // 5: snapws.v1.CommitFilesRequest.merge:type_name -> snapws.v1.MergeMode
+	1,  // 6: snapws.v1.ReadPathRequest.scope:type_name -> snapws.v1.PathScope
+	15, // 7: snapws.v1.ReadPathResponse.workspace:type_name -> snapws.v1.WorkspaceInfo
+	16, // 8: snapws.v1.ReadPathResponse.generation:type_name -> snapws.v1.GenerationInfo
+	17, // 9: snapws.v1.ReadPathResponse.entry:type_name -> snapws.v1.Entry
+	17, // 10: snapws.v1.ReadPathResponse.descendants:type_name -> snapws.v1.Entry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_files_proto_init() }
@@ -1061,14 +1392,16 @@ func file_files_proto_init() {
 	file_files_proto_msgTypes[6].OneofWrappers = []any{
 		(*UploadRequest_Put)(nil),
 		(*UploadRequest_Create)(nil),
+		(*UploadRequest_CommitFiles)(nil),
 	}
+	file_files_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_files_proto_rawDesc), len(file_files_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   11,
+			NumEnums:      2,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,6 +59,8 @@ type LocalMount struct {
 	OnDemand bool `protobuf:"varint,30,opt,name=on_demand,json=onDemand,proto3" json:"on_demand,omitempty"`
 	// The segments and device servers through which the mount reads. A failure of one keeps it from committing.
 	ReadDependencies [][]byte `protobuf:"bytes,31,rep,name=read_dependencies,json=readDependencies,proto3" json:"read_dependencies,omitempty"`
+	// The mount reads its virtual files only through loop devices, so read_dependencies is emptied once those have switched.
+	IsDetachable bool `protobuf:"varint,33,opt,name=is_detachable,json=isDetachable,proto3" json:"is_detachable,omitempty"`
 	// A read had failed before the rebase that made this record.
 	HasReadFailed bool `protobuf:"varint,32,opt,name=has_read_failed,json=hasReadFailed,proto3" json:"has_read_failed,omitempty"`
 	// As in MountRequest. A renewal can replace the record with one that has another TTL.
@@ -75,12 +77,26 @@ type LocalMount struct {
 	Cgroup []byte `protobuf:"bytes,40,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
 	// As in MountRequest.
 	ReservationId []byte `protobuf:"bytes,70,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
-	// GlobalRecord.fence_index before the pin was opened. It is unset unless the executor knew of an earlier loss.
-	FenceIndex *uint64 `protobuf:"varint,90,opt,name=fence_index,json=fenceIndex,proto3,oneof" json:"fence_index,omitempty"`
-	// The sorted hashes of the paths that the mount committed before its last plain rebase.
-	CommittedPathHashes []uint64 `protobuf:"fixed64,91,rep,packed,name=committed_path_hashes,json=committedPathHashes,proto3" json:"committed_path_hashes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The cluster epoch in which the mount was made, or its history was last checked.
+	ClusterEpoch []byte `protobuf:"bytes,92,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
+	// The mount has ended, and its files are retained until storage confirms its history.
+	IsUnmounted bool `protobuf:"varint,93,opt,name=is_unmounted,json=isUnmounted,proto3" json:"is_unmounted,omitempty"`
+	// The reasons for which the mount may neither commit nor rebase: a commitfsm.Fence.
+	Fence []string `protobuf:"bytes,100,rep,name=fence,proto3" json:"fence,omitempty"`
+	// The ID of generation. Release 53cc2b5 stored none.
+	GenerationId []byte `protobuf:"bytes,120,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	// As in MountRequest, with those of its checkpoint.
+	RunPreconditions *RunPreconditions `protobuf:"bytes,140,opt,name=run_preconditions,json=runPreconditions,proto3" json:"run_preconditions,omitempty"`
+	// As in MountRequest.
+	RequiresReview bool `protobuf:"varint,142,opt,name=requires_review,json=requiresReview,proto3" json:"requires_review,omitempty"`
+	// The boot and superblock under which the mount was last recovered, if they differ from those of its creation.
+	Attachment string `protobuf:"bytes,173,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	// The digest of the mount's content at an orderly stop of the executor, until the next recovery.
+	ShutdownDigest []byte `protobuf:"bytes,174,opt,name=shutdown_digest,json=shutdownDigest,proto3" json:"shutdown_digest,omitempty"`
+	// Unset if the mount tracks none. It has neither keys nor is_all.
+	TrackedReads  *TrackedReads `protobuf:"bytes,180,opt,name=tracked_reads,json=trackedReads,proto3" json:"tracked_reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LocalMount) Reset() {
@@ -288,6 +304,13 @@ func (x *LocalMount) GetReadDependencies() [][]byte {
 	return nil
 }
 
+func (x *LocalMount) GetIsDetachable() bool {
+	if x != nil {
+		return x.IsDetachable
+	}
+	return false
+}
+
 func (x *LocalMount) GetHasReadFailed() bool {
 	if x != nil {
 		return x.HasReadFailed
@@ -351,18 +374,146 @@ func (x *LocalMount) GetReservationId() []byte {
 	return nil
 }
 
-func (x *LocalMount) GetFenceIndex() uint64 {
-	if x != nil && x.FenceIndex != nil {
-		return *x.FenceIndex
-	}
-	return 0
-}
-
-func (x *LocalMount) GetCommittedPathHashes() []uint64 {
+func (x *LocalMount) GetClusterEpoch() []byte {
 	if x != nil {
-		return x.CommittedPathHashes
+		return x.ClusterEpoch
 	}
 	return nil
+}
+
+func (x *LocalMount) GetIsUnmounted() bool {
+	if x != nil {
+		return x.IsUnmounted
+	}
+	return false
+}
+
+func (x *LocalMount) GetFence() []string {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+func (x *LocalMount) GetGenerationId() []byte {
+	if x != nil {
+		return x.GenerationId
+	}
+	return nil
+}
+
+func (x *LocalMount) GetRunPreconditions() *RunPreconditions {
+	if x != nil {
+		return x.RunPreconditions
+	}
+	return nil
+}
+
+func (x *LocalMount) GetRequiresReview() bool {
+	if x != nil {
+		return x.RequiresReview
+	}
+	return false
+}
+
+func (x *LocalMount) GetAttachment() string {
+	if x != nil {
+		return x.Attachment
+	}
+	return ""
+}
+
+func (x *LocalMount) GetShutdownDigest() []byte {
+	if x != nil {
+		return x.ShutdownDigest
+	}
+	return nil
+}
+
+func (x *LocalMount) GetTrackedReads() *TrackedReads {
+	if x != nil {
+		return x.TrackedReads
+	}
+	return nil
+}
+
+// What a run has read. The key of a file is its path, and that of a directory's listing is its path and a slash.
+type TrackedReads struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Globs []string               `protobuf:"bytes,1,rep,name=globs,proto3" json:"globs,omitempty"`
+	Keys  [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Every match counts as read.
+	IsAll bool `protobuf:"varint,3,opt,name=is_all,json=isAll,proto3" json:"is_all,omitempty"`
+	// A rebase has changed these since the run last read them.
+	StaleKeys           [][]byte `protobuf:"bytes,4,rep,name=stale_keys,json=staleKeys,proto3" json:"stale_keys,omitempty"`
+	HasUnknownStaleKeys bool     `protobuf:"varint,5,opt,name=has_unknown_stale_keys,json=hasUnknownStaleKeys,proto3" json:"has_unknown_stale_keys,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *TrackedReads) Reset() {
+	*x = TrackedReads{}
+	mi := &file_mount_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrackedReads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrackedReads) ProtoMessage() {}
+
+func (x *TrackedReads) ProtoReflect() protoreflect.Message {
+	mi := &file_mount_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrackedReads.ProtoReflect.Descriptor instead.
+func (*TrackedReads) Descriptor() ([]byte, []int) {
+	return file_mount_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TrackedReads) GetGlobs() []string {
+	if x != nil {
+		return x.Globs
+	}
+	return nil
+}
+
+func (x *TrackedReads) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *TrackedReads) GetIsAll() bool {
+	if x != nil {
+		return x.IsAll
+	}
+	return false
+}
+
+func (x *TrackedReads) GetStaleKeys() [][]byte {
+	if x != nil {
+		return x.StaleKeys
+	}
+	return nil
+}
+
+func (x *TrackedReads) GetHasUnknownStaleKeys() bool {
+	if x != nil {
+		return x.HasUnknownStaleKeys
+	}
+	return false
 }
 
 // The content of a path when the mount last saved it.
@@ -374,7 +525,6 @@ type SavedPath struct {
 	// Storage has other content than entry, because a merge changed or skipped the path.
 	Diverged bool `protobuf:"varint,3,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The bytes of a merged file, which storage never received. The next merge uses them as the common ancestor.
-	// In a checkpoint also those of a file that a live rebase brought in from a generation that is collected.
 	Content []byte `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
 	// Only the modification time is saved, so the path's base does not advance.
 	IsTimeOnly bool `protobuf:"varint,10,opt,name=is_time_only,json=isTimeOnly,proto3" json:"is_time_only,omitempty"`
@@ -384,22 +534,19 @@ type SavedPath struct {
 	HasLocalTime bool `protobuf:"varint,12,opt,name=has_local_time,json=hasLocalTime,proto3" json:"has_local_time,omitempty"`
 	// Identifies the mount's directory or file that had this path, so that a later one can be told from it. 0 stands for the base's.
 	DirectoryId uint64 `protobuf:"fixed64,13,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
-	// A checkpoint has copied the path's uncommitted change: see CheckpointedChange.
-	ChangeSetId      []byte            `protobuf:"bytes,20,opt,name=change_set_id,json=changeSetId,proto3" json:"change_set_id,omitempty"`
-	CheckpointedFile *CheckpointedFile `protobuf:"bytes,22,opt,name=checkpointed_file,json=checkpointedFile,proto3" json:"checkpointed_file,omitempty"`
+	// In a checkpoint, the copy group of a changed file or link. The previous release tracks copies by this field alone.
+	ChangeSetId []byte `protobuf:"bytes,20,opt,name=change_set_id,json=changeSetId,proto3" json:"change_set_id,omitempty"`
 	// Identifies the content that this change had when the mount resumed it.
 	ResumedDigest []byte `protobuf:"bytes,60,opt,name=resumed_digest,json=resumedDigest,proto3" json:"resumed_digest,omitempty"`
-	// The run moved a saved file to the path, so no exclude or regenerable rule applies to it until it is saved.
-	IsRetained bool `protobuf:"varint,30,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
-	// The mount's last commit of the path, verbatim or merged. A live rebase keeps it. 0 if there is none, or an earlier release made it.
-	CommitGeneration uint64 `protobuf:"varint,31,opt,name=commit_generation,json=commitGeneration,proto3" json:"commit_generation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An earlier release marked the path as the target of a move. CommitState.moves replaces it.
+	IsRetained    bool `protobuf:"varint,30,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedPath) Reset() {
 	*x = SavedPath{}
-	mi := &file_mount_proto_msgTypes[1]
+	mi := &file_mount_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +558,7 @@ func (x *SavedPath) String() string {
 func (*SavedPath) ProtoMessage() {}
 
 func (x *SavedPath) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[1]
+	mi := &file_mount_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +571,7 @@ func (x *SavedPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPath.ProtoReflect.Descriptor instead.
 func (*SavedPath) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{1}
+	return file_mount_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SavedPath) GetEntry() *Entry {
@@ -490,13 +637,6 @@ func (x *SavedPath) GetChangeSetId() []byte {
 	return nil
 }
 
-func (x *SavedPath) GetCheckpointedFile() *CheckpointedFile {
-	if x != nil {
-		return x.CheckpointedFile
-	}
-	return nil
-}
-
 func (x *SavedPath) GetResumedDigest() []byte {
 	if x != nil {
 		return x.ResumedDigest
@@ -511,85 +651,6 @@ func (x *SavedPath) GetIsRetained() bool {
 	return false
 }
 
-func (x *SavedPath) GetCommitGeneration() uint64 {
-	if x != nil {
-		return x.CommitGeneration
-	}
-	return 0
-}
-
-// Identifies a checkpointed new file after a rename.
-type CheckpointedFile struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The size of its first chunk in 4 big-endian bytes, and that chunk's hash.
-	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Size   int64  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	// A hash of the hashes of all its chunks.
-	ChunksDigest []byte `protobuf:"bytes,3,opt,name=chunks_digest,json=chunksDigest,proto3" json:"chunks_digest,omitempty"`
-	// The paths from which it has been renamed.
-	FormerPaths   [][]byte `protobuf:"bytes,4,rep,name=former_paths,json=formerPaths,proto3" json:"former_paths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CheckpointedFile) Reset() {
-	*x = CheckpointedFile{}
-	mi := &file_mount_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CheckpointedFile) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CheckpointedFile) ProtoMessage() {}
-
-func (x *CheckpointedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CheckpointedFile.ProtoReflect.Descriptor instead.
-func (*CheckpointedFile) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *CheckpointedFile) GetPrefix() []byte {
-	if x != nil {
-		return x.Prefix
-	}
-	return nil
-}
-
-func (x *CheckpointedFile) GetSize() int64 {
-	if x != nil {
-		return x.Size
-	}
-	return 0
-}
-
-func (x *CheckpointedFile) GetChunksDigest() []byte {
-	if x != nil {
-		return x.ChunksDigest
-	}
-	return nil
-}
-
-func (x *CheckpointedFile) GetFormerPaths() [][]byte {
-	if x != nil {
-		return x.FormerPaths
-	}
-	return nil
-}
-
 // A commit that may have been sent, and whose result is not known.
 type PendingCommit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -601,7 +662,9 @@ type PendingCommit struct {
 	// The number of pages of saved paths that precede saved_paths. Each is stored as a PendingCommit with no other field.
 	PageCount uint32 `protobuf:"varint,4,opt,name=page_count,json=pageCount,proto3" json:"page_count,omitempty"`
 	// The commit saves modification times and no content.
-	IsTimeOnly    bool `protobuf:"varint,10,opt,name=is_time_only,json=isTimeOnly,proto3" json:"is_time_only,omitempty"`
+	IsTimeOnly bool `protobuf:"varint,10,opt,name=is_time_only,json=isTimeOnly,proto3" json:"is_time_only,omitempty"`
+	// The commit has no --path, so the mount keeps no checkpointed change after it.
+	IsWhole       bool `protobuf:"varint,30,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +734,13 @@ func (x *PendingCommit) GetIsTimeOnly() bool {
 	return false
 }
 
+func (x *PendingCommit) GetIsWhole() bool {
+	if x != nil {
+		return x.IsWhole
+	}
+	return false
+}
+
 // What a checkpoint holds about its mount, beside chunks. Executors of later releases read it.
 type CheckpointDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -684,17 +754,20 @@ type CheckpointDescription struct {
 	HasReadFailed bool                 `protobuf:"varint,6,opt,name=has_read_failed,json=hasReadFailed,proto3" json:"has_read_failed,omitempty"`
 	// Why the mount's base was damaged, or empty.
 	BaseDamage string `protobuf:"bytes,7,opt,name=base_damage,json=baseDamage,proto3" json:"base_damage,omitempty"`
-	// The changed files that a power loss may have left incomplete.
+	// The changed files that a power loss may have left incomplete. Only releases up to 53cc2b5 set it, and it fences the resumed mount.
 	TornPaths [][]byte `protobuf:"bytes,8,rep,name=torn_paths,json=tornPaths,proto3" json:"torn_paths,omitempty"`
 	// The number of changed files by content key that do not count against a size limit.
 	ExemptFiles map[string]int64 `protobuf:"bytes,9,rep,name=exempt_files,json=exemptFiles,proto3" json:"exempt_files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Layouts     []*FileLayout    `protobuf:"bytes,30,rep,name=layouts,proto3" json:"layouts,omitempty"`
-	// The LocalMount.id of the original mount. Earlier releases omit it.
-	MountId []byte `protobuf:"bytes,31,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
 	// As in LocalMount.
-	CommittedPathHashes []uint64 `protobuf:"fixed64,40,rep,packed,name=committed_path_hashes,json=committedPathHashes,proto3" json:"committed_path_hashes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	Fence []string `protobuf:"bytes,100,rep,name=fence,proto3" json:"fence,omitempty"`
+	// As in LocalMount.
+	RunPreconditions *RunPreconditions `protobuf:"bytes,140,opt,name=run_preconditions,json=runPreconditions,proto3" json:"run_preconditions,omitempty"`
+	// As in CheckpointInfo.
+	IsProposal    bool          `protobuf:"varint,141,opt,name=is_proposal,json=isProposal,proto3" json:"is_proposal,omitempty"`
+	TrackedReads  *TrackedReads `protobuf:"bytes,180,opt,name=tracked_reads,json=trackedReads,proto3" json:"tracked_reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointDescription) Reset() {
@@ -797,16 +870,30 @@ func (x *CheckpointDescription) GetLayouts() []*FileLayout {
 	return nil
 }
 
-func (x *CheckpointDescription) GetMountId() []byte {
+func (x *CheckpointDescription) GetFence() []string {
 	if x != nil {
-		return x.MountId
+		return x.Fence
 	}
 	return nil
 }
 
-func (x *CheckpointDescription) GetCommittedPathHashes() []uint64 {
+func (x *CheckpointDescription) GetRunPreconditions() *RunPreconditions {
 	if x != nil {
-		return x.CommittedPathHashes
+		return x.RunPreconditions
+	}
+	return nil
+}
+
+func (x *CheckpointDescription) GetIsProposal() bool {
+	if x != nil {
+		return x.IsProposal
+	}
+	return false
+}
+
+func (x *CheckpointDescription) GetTrackedReads() *TrackedReads {
+	if x != nil {
+		return x.TrackedReads
 	}
 	return nil
 }
@@ -1035,12 +1122,14 @@ type OpenRequest struct {
 	Conflict *Error `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// Its request_key is that of an earlier request, so its changes can include work that the key does not name.
 	HasInheritedKey bool `protobuf:"varint,4,opt,name=has_inherited_key,json=hasInheritedKey,proto3" json:"has_inherited_key,omitempty"`
-	// The executor never received the request, and its client could not record its conditions.
+	// Only earlier releases set it: they never received the request, and its client could not record its conditions.
 	HasUnknownConditions bool `protobuf:"varint,5,opt,name=has_unknown_conditions,json=hasUnknownConditions,proto3" json:"has_unknown_conditions,omitempty"`
-	// For each of its preconditions that covers a commit of a mount which a rebase has replaced, the newest such generation.
-	OwnChanges    []*Precondition `protobuf:"bytes,6,rep,name=own_changes,json=ownChanges,proto3" json:"own_changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The options that BeginCommit stored while an attempt of request was pending.
+	QueuedRequest *CommitRequest `protobuf:"bytes,7,opt,name=queued_request,json=queuedRequest,proto3" json:"queued_request,omitempty"`
+	// The acknowledgement_id of the BeginCommit that stored request, until another call joins it.
+	OnlyAcknowledgementId string `protobuf:"bytes,8,opt,name=only_acknowledgement_id,json=onlyAcknowledgementId,proto3" json:"only_acknowledgement_id,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *OpenRequest) Reset() {
@@ -1108,11 +1197,18 @@ func (x *OpenRequest) GetHasUnknownConditions() bool {
 	return false
 }
 
-func (x *OpenRequest) GetOwnChanges() []*Precondition {
+func (x *OpenRequest) GetQueuedRequest() *CommitRequest {
 	if x != nil {
-		return x.OwnChanges
+		return x.QueuedRequest
 	}
 	return nil
+}
+
+func (x *OpenRequest) GetOnlyAcknowledgementId() string {
+	if x != nil {
+		return x.OnlyAcknowledgementId
+	}
+	return ""
 }
 
 type CommitState struct {
@@ -1126,20 +1222,25 @@ type CommitState struct {
 	// Another mount's commit that had used the request key of this mount's uncommitted changes.
 	Superseding *CommitOutcome `protobuf:"bytes,21,opt,name=superseding,proto3" json:"superseding,omitempty"`
 	// Unset until the first live rebase.
-	Rebased *RebasedBase `protobuf:"bytes,40,opt,name=rebased,proto3" json:"rebased,omitempty"`
-	// The sequence number of the mount's last change set. A rebase keeps it.
-	ChangeSetCount uint64 `protobuf:"varint,5,opt,name=change_set_count,json=changeSetCount,proto3" json:"change_set_count,omitempty"`
-	// The change sets whose paths the executor has forgotten. Any change may belong to them.
+	Rebased    *RebasedBase `protobuf:"bytes,40,opt,name=rebased,proto3" json:"rebased,omitempty"`
+	CopyGroups *CopyGroups  `protobuf:"bytes,100,opt,name=copy_groups,json=copyGroups,proto3" json:"copy_groups,omitempty"`
+	// Only earlier releases write these two. They become copy_groups.
+	ChangeSetCount        uint64   `protobuf:"varint,5,opt,name=change_set_count,json=changeSetCount,proto3" json:"change_set_count,omitempty"`
 	ForgottenChangeSetIds [][]byte `protobuf:"bytes,6,rep,name=forgotten_change_set_ids,json=forgottenChangeSetIds,proto3" json:"forgotten_change_set_ids,omitempty"`
-	// The IDs of the mounts whose commits this one inherits from a checkpoint, by the last inherited generation of each.
-	InheritedMountIds   map[uint64][]byte    `protobuf:"bytes,31,rep,name=inherited_mount_ids,json=inheritedMountIds,proto3" json:"inherited_mount_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	AcknowledgedRefusal *AcknowledgedRefusal `protobuf:"bytes,22,opt,name=acknowledged_refusal,json=acknowledgedRefusal,proto3" json:"acknowledged_refusal,omitempty"`
-	// The acknowledgement_id of the last request that was opened while no commit was pending. It identifies that request's record.
+	// The acknowledgement_id of the only call that may acknowledge open_request and unreported.
 	LastAcknowledgementId string `protobuf:"bytes,23,opt,name=last_acknowledgement_id,json=lastAcknowledgementId,proto3" json:"last_acknowledgement_id,omitempty"`
+	// That of the last request that AbortCommit dropped. A delayed Commit with it is refused.
+	AbortedAcknowledgementId string `protobuf:"bytes,25,opt,name=aborted_acknowledgement_id,json=abortedAcknowledgementId,proto3" json:"aborted_acknowledgement_id,omitempty"`
+	// BeginCommit has stored open_request, and no Commit has followed.
+	IsRequestUnexecuted bool `protobuf:"varint,26,opt,name=is_request_unexecuted,json=isRequestUnexecuted,proto3" json:"is_request_unexecuted,omitempty"`
 	// The mount's last accepted commit before its last plain rebase, which resets last_generation.
 	LastGenerationBeforeRebase uint64 `protobuf:"varint,24,opt,name=last_generation_before_rebase,json=lastGenerationBeforeRebase,proto3" json:"last_generation_before_rebase,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// The moves that a rebase, a checkpoint or a commit of some paths found. A commit of all paths clears them.
+	Moves []*Move `protobuf:"bytes,101,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The ID of last_generation.
+	LastGenerationId []byte `protobuf:"bytes,120,opt,name=last_generation_id,json=lastGenerationId,proto3" json:"last_generation_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CommitState) Reset() {
@@ -1221,6 +1322,13 @@ func (x *CommitState) GetRebased() *RebasedBase {
 	return nil
 }
 
+func (x *CommitState) GetCopyGroups() *CopyGroups {
+	if x != nil {
+		return x.CopyGroups
+	}
+	return nil
+}
+
 func (x *CommitState) GetChangeSetCount() uint64 {
 	if x != nil {
 		return x.ChangeSetCount
@@ -1235,25 +1343,25 @@ func (x *CommitState) GetForgottenChangeSetIds() [][]byte {
 	return nil
 }
 
-func (x *CommitState) GetInheritedMountIds() map[uint64][]byte {
-	if x != nil {
-		return x.InheritedMountIds
-	}
-	return nil
-}
-
-func (x *CommitState) GetAcknowledgedRefusal() *AcknowledgedRefusal {
-	if x != nil {
-		return x.AcknowledgedRefusal
-	}
-	return nil
-}
-
 func (x *CommitState) GetLastAcknowledgementId() string {
 	if x != nil {
 		return x.LastAcknowledgementId
 	}
 	return ""
+}
+
+func (x *CommitState) GetAbortedAcknowledgementId() string {
+	if x != nil {
+		return x.AbortedAcknowledgementId
+	}
+	return ""
+}
+
+func (x *CommitState) GetIsRequestUnexecuted() bool {
+	if x != nil {
+		return x.IsRequestUnexecuted
+	}
+	return false
 }
 
 func (x *CommitState) GetLastGenerationBeforeRebase() uint64 {
@@ -1263,30 +1371,45 @@ func (x *CommitState) GetLastGenerationBeforeRebase() uint64 {
 	return 0
 }
 
-// What the last acknowledgement of an error removed from a CommitState. Its client can still report outcome_unknown, if the reply was lost.
-type AcknowledgedRefusal struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	AcknowledgementId string                 `protobuf:"bytes,1,opt,name=acknowledgement_id,json=acknowledgementId,proto3" json:"acknowledgement_id,omitempty"`
-	OpenRequest       *OpenRequest           `protobuf:"bytes,2,opt,name=open_request,json=openRequest,proto3" json:"open_request,omitempty"`
-	Unreported        *CommitOutcome         `protobuf:"bytes,3,opt,name=unreported,proto3" json:"unreported,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+func (x *CommitState) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
 }
 
-func (x *AcknowledgedRefusal) Reset() {
-	*x = AcknowledgedRefusal{}
+func (x *CommitState) GetLastGenerationId() []byte {
+	if x != nil {
+		return x.LastGenerationId
+	}
+	return nil
+}
+
+// The run renamed the saved file or link at source to target. An empty path is unknown.
+type Move struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source []byte                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Target []byte                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	// The run created source again, and renamed that file too.
+	IsOverwritten bool `protobuf:"varint,3,opt,name=is_overwritten,json=isOverwritten,proto3" json:"is_overwritten,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
 	mi := &file_mount_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AcknowledgedRefusal) String() string {
+func (x *Move) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AcknowledgedRefusal) ProtoMessage() {}
+func (*Move) ProtoMessage() {}
 
-func (x *AcknowledgedRefusal) ProtoReflect() protoreflect.Message {
+func (x *Move) ProtoReflect() protoreflect.Message {
 	mi := &file_mount_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1298,34 +1421,107 @@ func (x *AcknowledgedRefusal) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AcknowledgedRefusal.ProtoReflect.Descriptor instead.
-func (*AcknowledgedRefusal) Descriptor() ([]byte, []int) {
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
 	return file_mount_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *AcknowledgedRefusal) GetAcknowledgementId() string {
+func (x *Move) GetSource() []byte {
 	if x != nil {
-		return x.AcknowledgementId
-	}
-	return ""
-}
-
-func (x *AcknowledgedRefusal) GetOpenRequest() *OpenRequest {
-	if x != nil {
-		return x.OpenRequest
+		return x.Source
 	}
 	return nil
 }
 
-func (x *AcknowledgedRefusal) GetUnreported() *CommitOutcome {
+func (x *Move) GetTarget() []byte {
 	if x != nil {
-		return x.Unreported
+		return x.Target
 	}
 	return nil
 }
 
-// The generation that a live rebase moved a mount to. Storage does not pin it. The mount's saved paths
-// hold its difference from the pinned generation, and no path has an older base.
+func (x *Move) GetIsOverwritten() bool {
+	if x != nil {
+		return x.IsOverwritten
+	}
+	return false
+}
+
+// The groups of mounts that hold the same uncommitted work, because a checkpoint has copied it.
+type CopyGroups struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One, unless an earlier release made the checkpoints or the executor has restarted from an older disk.
+	Ids [][]byte `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	// The number of groups that the mount has created.
+	CreatedCount uint64 `protobuf:"varint,2,opt,name=created_count,json=createdCount,proto3" json:"created_count,omitempty"`
+	// The head when the mount last accepted that it was superseded, or 0.
+	AcceptedGeneration uint64 `protobuf:"varint,3,opt,name=accepted_generation,json=acceptedGeneration,proto3" json:"accepted_generation,omitempty"`
+	// The mount's last commit under an earlier release, which was not checked against the groups, or 0.
+	UncheckedGeneration uint64 `protobuf:"varint,4,opt,name=unchecked_generation,json=uncheckedGeneration,proto3" json:"unchecked_generation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *CopyGroups) Reset() {
+	*x = CopyGroups{}
+	mi := &file_mount_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyGroups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyGroups) ProtoMessage() {}
+
+func (x *CopyGroups) ProtoReflect() protoreflect.Message {
+	mi := &file_mount_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyGroups.ProtoReflect.Descriptor instead.
+func (*CopyGroups) Descriptor() ([]byte, []int) {
+	return file_mount_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CopyGroups) GetIds() [][]byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *CopyGroups) GetCreatedCount() uint64 {
+	if x != nil {
+		return x.CreatedCount
+	}
+	return 0
+}
+
+func (x *CopyGroups) GetAcceptedGeneration() uint64 {
+	if x != nil {
+		return x.AcceptedGeneration
+	}
+	return 0
+}
+
+func (x *CopyGroups) GetUncheckedGeneration() uint64 {
+	if x != nil {
+		return x.UncheckedGeneration
+	}
+	return 0
+}
+
+// The generation that a live rebase moved a mount to. The mount's saved paths
+// hold its difference from LocalMount.generation, and no path has an older base.
 type RebasedBase struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -1336,14 +1532,15 @@ type RebasedBase struct {
 	// Counts the mount's live rebases that changed files.
 	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// What they have added to the mount's changes, which does not count against its size limit.
-	ExemptBytes   int64 `protobuf:"varint,7,opt,name=exempt_bytes,json=exemptBytes,proto3" json:"exempt_bytes,omitempty"`
+	ExemptBytes   int64  `protobuf:"varint,7,opt,name=exempt_bytes,json=exemptBytes,proto3" json:"exempt_bytes,omitempty"`
+	GenerationId  []byte `protobuf:"bytes,20,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RebasedBase) Reset() {
 	*x = RebasedBase{}
-	mi := &file_mount_proto_msgTypes[11]
+	mi := &file_mount_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1552,7 @@ func (x *RebasedBase) String() string {
 func (*RebasedBase) ProtoMessage() {}
 
 func (x *RebasedBase) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[11]
+	mi := &file_mount_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1565,7 @@ func (x *RebasedBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebasedBase.ProtoReflect.Descriptor instead.
 func (*RebasedBase) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{11}
+	return file_mount_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RebasedBase) GetGeneration() uint64 {
@@ -1413,11 +1610,18 @@ func (x *RebasedBase) GetExemptBytes() int64 {
 	return 0
 }
 
+func (x *RebasedBase) GetGenerationId() []byte {
+	if x != nil {
+		return x.GenerationId
+	}
+	return nil
+}
+
 var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
 	"\n" +
-	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xa1\v\n" +
+	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xea\r\n" +
 	"\n" +
 	"LocalMount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -1452,7 +1656,8 @@ const file_mount_proto_rawDesc = "" +
 	"digest_key\x18\x14 \x01(\fR\tdigestKey\x121\n" +
 	"\arequest\x18\x15 \x01(\v2\x17.snapws.v1.MountRequestR\arequest\x12\x1b\n" +
 	"\ton_demand\x18\x1e \x01(\bR\bonDemand\x12+\n" +
-	"\x11read_dependencies\x18\x1f \x03(\fR\x10readDependencies\x12&\n" +
+	"\x11read_dependencies\x18\x1f \x03(\fR\x10readDependencies\x12#\n" +
+	"\ris_detachable\x18! \x01(\bR\fisDetachable\x12&\n" +
 	"\x0fhas_read_failed\x18  \x01(\bR\rhasReadFailed\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x182 \x01(\tR\n" +
@@ -1464,17 +1669,31 @@ const file_mount_proto_rawDesc = "" +
 	"\x10inherited_damage\x186 \x01(\tR\x0finheritedDamage\x12\x17\n" +
 	"\acall_id\x187 \x01(\tR\x06callId\x12\x16\n" +
 	"\x06cgroup\x18( \x01(\fR\x06cgroup\x12%\n" +
-	"\x0ereservation_id\x18F \x01(\fR\rreservationId\x12$\n" +
-	"\vfence_index\x18Z \x01(\x04H\x00R\n" +
-	"fenceIndex\x88\x01\x01\x122\n" +
-	"\x15committed_path_hashes\x18[ \x03(\x06R\x13committedPathHashes\x1a9\n" +
+	"\x0ereservation_id\x18F \x01(\fR\rreservationId\x12#\n" +
+	"\rcluster_epoch\x18\\ \x01(\fR\fclusterEpoch\x12!\n" +
+	"\fis_unmounted\x18] \x01(\bR\visUnmounted\x12\x14\n" +
+	"\x05fence\x18d \x03(\tR\x05fence\x12#\n" +
+	"\rgeneration_id\x18x \x01(\fR\fgenerationId\x12I\n" +
+	"\x11run_preconditions\x18\x8c\x01 \x01(\v2\x1b.snapws.v1.RunPreconditionsR\x10runPreconditions\x12(\n" +
+	"\x0frequires_review\x18\x8e\x01 \x01(\bR\x0erequiresReview\x12\x1f\n" +
+	"\n" +
+	"attachment\x18\xad\x01 \x01(\tR\n" +
+	"attachment\x12(\n" +
+	"\x0fshutdown_digest\x18\xae\x01 \x01(\fR\x0eshutdownDigest\x12=\n" +
+	"\rtracked_reads\x18\xb4\x01 \x01(\v2\x17.snapws.v1.TrackedReadsR\ftrackedReads\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
 	"\x10ExemptFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x0e\n" +
-	"\f_fence_index\"\x91\x04\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\bZ\x10[J\x04\b[\x10\\\"\xa3\x01\n" +
+	"\fTrackedReads\x12\x14\n" +
+	"\x05globs\x18\x01 \x03(\tR\x05globs\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x15\n" +
+	"\x06is_all\x18\x03 \x01(\bR\x05isAll\x12\x1d\n" +
+	"\n" +
+	"stale_keys\x18\x04 \x03(\fR\tstaleKeys\x123\n" +
+	"\x16has_unknown_stale_keys\x18\x05 \x01(\bR\x13hasUnknownStaleKeys\"\xa6\x03\n" +
 	"\tSavedPath\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12'\n" +
 	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12\x1a\n" +
@@ -1486,17 +1705,10 @@ const file_mount_proto_rawDesc = "" +
 	"\x04role\x18\v \x01(\x0e2\x15.snapws.v1.ChangeRoleR\x04role\x12$\n" +
 	"\x0ehas_local_time\x18\f \x01(\bR\fhasLocalTime\x12!\n" +
 	"\fdirectory_id\x18\r \x01(\x06R\vdirectoryId\x12\"\n" +
-	"\rchange_set_id\x18\x14 \x01(\fR\vchangeSetId\x12H\n" +
-	"\x11checkpointed_file\x18\x16 \x01(\v2\x1b.snapws.v1.CheckpointedFileR\x10checkpointedFile\x12%\n" +
+	"\rchange_set_id\x18\x14 \x01(\fR\vchangeSetId\x12%\n" +
 	"\x0eresumed_digest\x18< \x01(\fR\rresumedDigest\x12\x1f\n" +
 	"\vis_retained\x18\x1e \x01(\bR\n" +
-	"isRetained\x12+\n" +
-	"\x11commit_generation\x18\x1f \x01(\x04R\x10commitGenerationJ\x04\b\x15\x10\x16\"\x86\x01\n" +
-	"\x10CheckpointedFile\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\x12#\n" +
-	"\rchunks_digest\x18\x03 \x01(\fR\fchunksDigest\x12!\n" +
-	"\fformer_paths\x18\x04 \x03(\fR\vformerPaths\"\xec\x01\n" +
+	"isRetainedJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17J\x04\b\x1f\x10 \"\x87\x02\n" +
 	"\rPendingCommit\x12,\n" +
 	"\acommand\x18\x01 \x01(\v2\x12.snapws.v1.CommandR\acommand\x125\n" +
 	"\vsaved_paths\x18\x02 \x03(\v2\x14.snapws.v1.SavedPathR\n" +
@@ -1506,7 +1718,8 @@ const file_mount_proto_rawDesc = "" +
 	"page_count\x18\x04 \x01(\rR\tpageCount\x12 \n" +
 	"\fis_time_only\x18\n" +
 	" \x01(\bR\n" +
-	"isTimeOnly\"\x92\x05\n" +
+	"isTimeOnly\x12\x19\n" +
+	"\bis_whole\x18\x1e \x01(\bR\aisWhole\"\x91\x06\n" +
 	"\x15CheckpointDescription\x12*\n" +
 	"\achanges\x18\x01 \x03(\v2\x10.snapws.v1.EntryR\achanges\x12*\n" +
 	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x12,\n" +
@@ -1520,12 +1733,15 @@ const file_mount_proto_rawDesc = "" +
 	"\n" +
 	"torn_paths\x18\b \x03(\fR\ttornPaths\x12T\n" +
 	"\fexempt_files\x18\t \x03(\v21.snapws.v1.CheckpointDescription.ExemptFilesEntryR\vexemptFiles\x12/\n" +
-	"\alayouts\x18\x1e \x03(\v2\x15.snapws.v1.FileLayoutR\alayouts\x12\x19\n" +
-	"\bmount_id\x18\x1f \x01(\fR\amountId\x122\n" +
-	"\x15committed_path_hashes\x18( \x03(\x06R\x13committedPathHashes\x1a>\n" +
+	"\alayouts\x18\x1e \x03(\v2\x15.snapws.v1.FileLayoutR\alayouts\x12\x14\n" +
+	"\x05fence\x18d \x03(\tR\x05fence\x12I\n" +
+	"\x11run_preconditions\x18\x8c\x01 \x01(\v2\x1b.snapws.v1.RunPreconditionsR\x10runPreconditions\x12 \n" +
+	"\vis_proposal\x18\x8d\x01 \x01(\bR\n" +
+	"isProposal\x12=\n" +
+	"\rtracked_reads\x18\xb4\x01 \x01(\v2\x17.snapws.v1.TrackedReadsR\ftrackedReads\x1a>\n" +
 	"\x10ExemptFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"?\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x1f\x10 J\x04\b(\x10)\"?\n" +
 	"\n" +
 	"FileLayout\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x1b\n" +
@@ -1544,15 +1760,15 @@ const file_mount_proto_rawDesc = "" +
 	"\n" +
 	"is_skipped\x18\x06 \x01(\bR\tisSkipped\x12>\n" +
 	"\rpreconditions\x18\a \x01(\v2\x18.snapws.v1.CommitRequestR\rpreconditions\x12\x14\n" +
-	"\x05paths\x18\b \x03(\fR\x05paths\"\xb6\x02\n" +
+	"\x05paths\x18\b \x03(\fR\x05paths\"\xfb\x02\n" +
 	"\vOpenRequest\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.snapws.v1.CommitRequestR\arequest\x12)\n" +
 	"\x10shown_generation\x18\x02 \x01(\x04R\x0fshownGeneration\x12,\n" +
 	"\bconflict\x18\x03 \x01(\v2\x10.snapws.v1.ErrorR\bconflict\x12*\n" +
 	"\x11has_inherited_key\x18\x04 \x01(\bR\x0fhasInheritedKey\x124\n" +
-	"\x16has_unknown_conditions\x18\x05 \x01(\bR\x14hasUnknownConditions\x128\n" +
-	"\vown_changes\x18\x06 \x03(\v2\x17.snapws.v1.PreconditionR\n" +
-	"ownChanges\"\xc2\x06\n" +
+	"\x16has_unknown_conditions\x18\x05 \x01(\bR\x14hasUnknownConditions\x12?\n" +
+	"\x0equeued_request\x18\a \x01(\v2\x18.snapws.v1.CommitRequestR\rqueuedRequest\x126\n" +
+	"\x17only_acknowledgement_id\x18\b \x01(\tR\x15onlyAcknowledgementIdJ\x04\b\x06\x10\a\"\xd5\x06\n" +
 	"\vCommitState\x12'\n" +
 	"\x0flast_generation\x18\x01 \x01(\x04R\x0elastGeneration\x12\x1d\n" +
 	"\n" +
@@ -1563,22 +1779,27 @@ const file_mount_proto_rawDesc = "" +
 	"unreported\x129\n" +
 	"\fopen_request\x18\x14 \x01(\v2\x16.snapws.v1.OpenRequestR\vopenRequest\x12:\n" +
 	"\vsuperseding\x18\x15 \x01(\v2\x18.snapws.v1.CommitOutcomeR\vsuperseding\x120\n" +
-	"\arebased\x18( \x01(\v2\x16.snapws.v1.RebasedBaseR\arebased\x12(\n" +
+	"\arebased\x18( \x01(\v2\x16.snapws.v1.RebasedBaseR\arebased\x126\n" +
+	"\vcopy_groups\x18d \x01(\v2\x15.snapws.v1.CopyGroupsR\n" +
+	"copyGroups\x12(\n" +
 	"\x10change_set_count\x18\x05 \x01(\x04R\x0echangeSetCount\x127\n" +
-	"\x18forgotten_change_set_ids\x18\x06 \x03(\fR\x15forgottenChangeSetIds\x12]\n" +
-	"\x13inherited_mount_ids\x18\x1f \x03(\v2-.snapws.v1.CommitState.InheritedMountIdsEntryR\x11inheritedMountIds\x12Q\n" +
-	"\x14acknowledged_refusal\x18\x16 \x01(\v2\x1e.snapws.v1.AcknowledgedRefusalR\x13acknowledgedRefusal\x126\n" +
-	"\x17last_acknowledgement_id\x18\x17 \x01(\tR\x15lastAcknowledgementId\x12A\n" +
-	"\x1dlast_generation_before_rebase\x18\x18 \x01(\x04R\x1alastGenerationBeforeRebase\x1aD\n" +
-	"\x16InheritedMountIdsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb9\x01\n" +
-	"\x13AcknowledgedRefusal\x12-\n" +
-	"\x12acknowledgement_id\x18\x01 \x01(\tR\x11acknowledgementId\x129\n" +
-	"\fopen_request\x18\x02 \x01(\v2\x16.snapws.v1.OpenRequestR\vopenRequest\x128\n" +
+	"\x18forgotten_change_set_ids\x18\x06 \x03(\fR\x15forgottenChangeSetIds\x126\n" +
+	"\x17last_acknowledgement_id\x18\x17 \x01(\tR\x15lastAcknowledgementId\x12<\n" +
+	"\x1aaborted_acknowledgement_id\x18\x19 \x01(\tR\x18abortedAcknowledgementId\x122\n" +
+	"\x15is_request_unexecuted\x18\x1a \x01(\bR\x13isRequestUnexecuted\x12A\n" +
+	"\x1dlast_generation_before_rebase\x18\x18 \x01(\x04R\x1alastGenerationBeforeRebase\x12%\n" +
+	"\x05moves\x18e \x03(\v2\x0f.snapws.v1.MoveR\x05moves\x12,\n" +
+	"\x12last_generation_id\x18x \x01(\fR\x10lastGenerationIdJ\x04\b\x1f\x10 J\x04\b\x16\x10\x17\"]\n" +
+	"\x04Move\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\fR\x06source\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\fR\x06target\x12%\n" +
+	"\x0eis_overwritten\x18\x03 \x01(\bR\risOverwritten\"\xa7\x01\n" +
 	"\n" +
-	"unreported\x18\x03 \x01(\v2\x18.snapws.v1.CommitOutcomeR\n" +
-	"unreported\"\xbd\x01\n" +
+	"CopyGroups\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\fR\x03ids\x12#\n" +
+	"\rcreated_count\x18\x02 \x01(\x04R\fcreatedCount\x12/\n" +
+	"\x13accepted_generation\x18\x03 \x01(\x04R\x12acceptedGeneration\x121\n" +
+	"\x14unchecked_generation\x18\x04 \x01(\x04R\x13uncheckedGeneration\"\xe2\x01\n" +
 	"\vRebasedBase\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1587,7 +1808,8 @@ const file_mount_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
 	"\fkeyed_digest\x18\x04 \x01(\fR\vkeyedDigest\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12!\n" +
-	"\fexempt_bytes\x18\a \x01(\x03R\vexemptBytesB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
+	"\fexempt_bytes\x18\a \x01(\x03R\vexemptBytes\x12#\n" +
+	"\rgeneration_id\x18\x14 \x01(\fR\fgenerationIdB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
 	file_mount_proto_rawDescOnce sync.Once
@@ -1604,8 +1826,8 @@ func file_mount_proto_rawDescGZIP() []byte {
 var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_mount_proto_goTypes = []any{
 	(*LocalMount)(nil),            // 0: snapws.v1.LocalMount
-	(*SavedPath)(nil),             // 1: snapws.v1.SavedPath
-	(*CheckpointedFile)(nil),      // 2: snapws.v1.CheckpointedFile
+	(*TrackedReads)(nil),          // 1: snapws.v1.TrackedReads
+	(*SavedPath)(nil),             // 2: snapws.v1.SavedPath
 	(*PendingCommit)(nil),         // 3: snapws.v1.PendingCommit
 	(*CheckpointDescription)(nil), // 4: snapws.v1.CheckpointDescription
 	(*FileLayout)(nil),            // 5: snapws.v1.FileLayout
@@ -1613,64 +1835,65 @@ var file_mount_proto_goTypes = []any{
 	(*CommitOutcome)(nil),         // 7: snapws.v1.CommitOutcome
 	(*OpenRequest)(nil),           // 8: snapws.v1.OpenRequest
 	(*CommitState)(nil),           // 9: snapws.v1.CommitState
-	(*AcknowledgedRefusal)(nil),   // 10: snapws.v1.AcknowledgedRefusal
-	(*RebasedBase)(nil),           // 11: snapws.v1.RebasedBase
-	nil,                           // 12: snapws.v1.LocalMount.LabelsEntry
-	nil,                           // 13: snapws.v1.LocalMount.ExemptFilesEntry
-	nil,                           // 14: snapws.v1.CheckpointDescription.ExemptFilesEntry
-	nil,                           // 15: snapws.v1.CommitState.InheritedMountIdsEntry
+	(*Move)(nil),                  // 10: snapws.v1.Move
+	(*CopyGroups)(nil),            // 11: snapws.v1.CopyGroups
+	(*RebasedBase)(nil),           // 12: snapws.v1.RebasedBase
+	nil,                           // 13: snapws.v1.LocalMount.LabelsEntry
+	nil,                           // 14: snapws.v1.LocalMount.ExemptFilesEntry
+	nil,                           // 15: snapws.v1.CheckpointDescription.ExemptFilesEntry
 	(*WorkspaceInfo)(nil),         // 16: snapws.v1.WorkspaceInfo
 	(*Owner)(nil),                 // 17: snapws.v1.Owner
 	(*MountRequest)(nil),          // 18: snapws.v1.MountRequest
-	(*Entry)(nil),                 // 19: snapws.v1.Entry
-	(ChangeRole)(0),               // 20: snapws.v1.ChangeRole
-	(*Command)(nil),               // 21: snapws.v1.Command
-	(*CommitResponse)(nil),        // 22: snapws.v1.CommitResponse
-	(*PathRules)(nil),             // 23: snapws.v1.PathRules
-	(*Error)(nil),                 // 24: snapws.v1.Error
-	(*CommitRequest)(nil),         // 25: snapws.v1.CommitRequest
-	(*Precondition)(nil),          // 26: snapws.v1.Precondition
+	(*RunPreconditions)(nil),      // 19: snapws.v1.RunPreconditions
+	(*Entry)(nil),                 // 20: snapws.v1.Entry
+	(ChangeRole)(0),               // 21: snapws.v1.ChangeRole
+	(*Command)(nil),               // 22: snapws.v1.Command
+	(*CommitResponse)(nil),        // 23: snapws.v1.CommitResponse
+	(*PathRules)(nil),             // 24: snapws.v1.PathRules
+	(*Error)(nil),                 // 25: snapws.v1.Error
+	(*CommitRequest)(nil),         // 26: snapws.v1.CommitRequest
 }
 var file_mount_proto_depIdxs = []int32{
 	16, // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
 	17, // 1: snapws.v1.LocalMount.owner:type_name -> snapws.v1.Owner
 	17, // 2: snapws.v1.LocalMount.creator:type_name -> snapws.v1.Owner
-	12, // 3: snapws.v1.LocalMount.labels:type_name -> snapws.v1.LocalMount.LabelsEntry
-	13, // 4: snapws.v1.LocalMount.exempt_files:type_name -> snapws.v1.LocalMount.ExemptFilesEntry
+	13, // 3: snapws.v1.LocalMount.labels:type_name -> snapws.v1.LocalMount.LabelsEntry
+	14, // 4: snapws.v1.LocalMount.exempt_files:type_name -> snapws.v1.LocalMount.ExemptFilesEntry
 	18, // 5: snapws.v1.LocalMount.request:type_name -> snapws.v1.MountRequest
-	19, // 6: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
-	20, // 7: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
-	2,  // 8: snapws.v1.SavedPath.checkpointed_file:type_name -> snapws.v1.CheckpointedFile
-	21, // 9: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
-	1,  // 10: snapws.v1.PendingCommit.saved_paths:type_name -> snapws.v1.SavedPath
-	22, // 11: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
-	19, // 12: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
-	23, // 13: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
-	9,  // 14: snapws.v1.CheckpointDescription.state:type_name -> snapws.v1.CommitState
-	1,  // 15: snapws.v1.CheckpointDescription.saved_paths:type_name -> snapws.v1.SavedPath
-	6,  // 16: snapws.v1.CheckpointDescription.directories:type_name -> snapws.v1.DirectoryLocation
-	14, // 17: snapws.v1.CheckpointDescription.exempt_files:type_name -> snapws.v1.CheckpointDescription.ExemptFilesEntry
-	5,  // 18: snapws.v1.CheckpointDescription.layouts:type_name -> snapws.v1.FileLayout
-	22, // 19: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
-	24, // 20: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
-	25, // 21: snapws.v1.CommitOutcome.preconditions:type_name -> snapws.v1.CommitRequest
-	25, // 22: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
-	24, // 23: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
-	26, // 24: snapws.v1.OpenRequest.own_changes:type_name -> snapws.v1.Precondition
-	3,  // 25: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
-	7,  // 26: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
-	8,  // 27: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
-	7,  // 28: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
-	11, // 29: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
-	15, // 30: snapws.v1.CommitState.inherited_mount_ids:type_name -> snapws.v1.CommitState.InheritedMountIdsEntry
-	10, // 31: snapws.v1.CommitState.acknowledged_refusal:type_name -> snapws.v1.AcknowledgedRefusal
-	8,  // 32: snapws.v1.AcknowledgedRefusal.open_request:type_name -> snapws.v1.OpenRequest
-	7,  // 33: snapws.v1.AcknowledgedRefusal.unreported:type_name -> snapws.v1.CommitOutcome
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	19, // 6: snapws.v1.LocalMount.run_preconditions:type_name -> snapws.v1.RunPreconditions
+	1,  // 7: snapws.v1.LocalMount.tracked_reads:type_name -> snapws.v1.TrackedReads
+	20, // 8: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
+	21, // 9: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
+	22, // 10: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
+	2,  // 11: snapws.v1.PendingCommit.saved_paths:type_name -> snapws.v1.SavedPath
+	23, // 12: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
+	20, // 13: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
+	24, // 14: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
+	9,  // 15: snapws.v1.CheckpointDescription.state:type_name -> snapws.v1.CommitState
+	2,  // 16: snapws.v1.CheckpointDescription.saved_paths:type_name -> snapws.v1.SavedPath
+	6,  // 17: snapws.v1.CheckpointDescription.directories:type_name -> snapws.v1.DirectoryLocation
+	15, // 18: snapws.v1.CheckpointDescription.exempt_files:type_name -> snapws.v1.CheckpointDescription.ExemptFilesEntry
+	5,  // 19: snapws.v1.CheckpointDescription.layouts:type_name -> snapws.v1.FileLayout
+	19, // 20: snapws.v1.CheckpointDescription.run_preconditions:type_name -> snapws.v1.RunPreconditions
+	1,  // 21: snapws.v1.CheckpointDescription.tracked_reads:type_name -> snapws.v1.TrackedReads
+	23, // 22: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
+	25, // 23: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
+	26, // 24: snapws.v1.CommitOutcome.preconditions:type_name -> snapws.v1.CommitRequest
+	26, // 25: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
+	25, // 26: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
+	26, // 27: snapws.v1.OpenRequest.queued_request:type_name -> snapws.v1.CommitRequest
+	3,  // 28: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
+	7,  // 29: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
+	8,  // 30: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
+	7,  // 31: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
+	12, // 32: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
+	11, // 33: snapws.v1.CommitState.copy_groups:type_name -> snapws.v1.CopyGroups
+	10, // 34: snapws.v1.CommitState.moves:type_name -> snapws.v1.Move
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_mount_proto_init() }
@@ -1681,7 +1904,6 @@ func file_mount_proto_init() {
 	file_command_proto_init()
 	file_common_proto_init()
 	file_executor_proto_init()
-	file_mount_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -226,7 +226,7 @@ type AnnounceRequest struct {
 	Transfers []*PeerTransfer `protobuf:"bytes,4,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	// The chunks that reads have waited for since the last request.
 	ReadHints []*ReadHints `protobuf:"bytes,5,rep,name=read_hints,json=readHints,proto3" json:"read_hints,omitempty"`
-	// The executor takes no new mounts, so ListHolders leaves it out.
+	// The executor takes no new mounts, or its disk hangs, so ListHolders leaves it out.
 	IsDraining    bool `protobuf:"varint,15,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

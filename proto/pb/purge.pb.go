@@ -21,6 +21,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GenerationStatus int32
+
+const (
+	GenerationStatus_GENERATION_STATUS_RETAINED GenerationStatus = 0
+	// It was collected, purged or discarded.
+	GenerationStatus_GENERATION_STATUS_DROPPED GenerationStatus = 1
+	// Storage may have lost it, so the cache may have its only copy.
+	GenerationStatus_GENERATION_STATUS_LOST GenerationStatus = 2
+	// The same, and storage has no record of its workspace.
+	GenerationStatus_GENERATION_STATUS_WORKSPACE_LOST GenerationStatus = 3
+)
+
+// Enum value maps for GenerationStatus.
+var (
+	GenerationStatus_name = map[int32]string{
+		0: "GENERATION_STATUS_RETAINED",
+		1: "GENERATION_STATUS_DROPPED",
+		2: "GENERATION_STATUS_LOST",
+		3: "GENERATION_STATUS_WORKSPACE_LOST",
+	}
+	GenerationStatus_value = map[string]int32{
+		"GENERATION_STATUS_RETAINED":       0,
+		"GENERATION_STATUS_DROPPED":        1,
+		"GENERATION_STATUS_LOST":           2,
+		"GENERATION_STATUS_WORKSPACE_LOST": 3,
+	}
+)
+
+func (x GenerationStatus) Enum() *GenerationStatus {
+	p := new(GenerationStatus)
+	*p = x
+	return p
+}
+
+func (x GenerationStatus) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GenerationStatus) Descriptor() protoreflect.EnumDescriptor {
+	return file_purge_proto_enumTypes[0].Descriptor()
+}
+
+func (GenerationStatus) Type() protoreflect.EnumType {
+	return &file_purge_proto_enumTypes[0]
+}
+
+func (x GenerationStatus) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GenerationStatus.Descriptor instead.
+func (GenerationStatus) EnumDescriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{0}
+}
+
 type PurgeRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
@@ -87,8 +142,10 @@ type PurgeResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	PurgedGenerations int64                  `protobuf:"varint,1,opt,name=purged_generations,json=purgedGenerations,proto3" json:"purged_generations,omitempty"`
 	Remaining         []*ContentHolder       `protobuf:"bytes,2,rep,name=remaining,proto3" json:"remaining,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Storage has no record of that name, so the purge erases everything that storage no longer retains.
+	IsUnknownName bool `protobuf:"varint,3,opt,name=is_unknown_name,json=isUnknownName,proto3" json:"is_unknown_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PurgeResponse) Reset() {
@@ -135,10 +192,17 @@ func (x *PurgeResponse) GetRemaining() []*ContentHolder {
 	return nil
 }
 
+func (x *PurgeResponse) GetIsUnknownName() bool {
+	if x != nil {
+		return x.IsUnknownName
+	}
+	return false
+}
+
 // Someone who may still hold content that only purged generations had.
 type ContentHolder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "fork", "checkpoint", "storage" or "executor".
+	// "fork", "checkpoint", "unknown_origin", "storage", "executor", "unknown_executors" or "lost_history".
 	Kind          string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -196,8 +260,10 @@ type PurgePlan struct {
 	Operation       *PurgeWorkspace `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
 	WorkspaceId     []byte          `protobuf:"bytes,2,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
 	GenerationCount int64           `protobuf:"varint,3,opt,name=generation_count,json=generationCount,proto3" json:"generation_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Since version 4. What the other cells need to plan their part.
+	RemotePurge   *RemotePurge `protobuf:"bytes,4,opt,name=remote_purge,json=remotePurge,proto3" json:"remote_purge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PurgePlan) Reset() {
@@ -251,6 +317,83 @@ func (x *PurgePlan) GetGenerationCount() int64 {
 	return 0
 }
 
+func (x *PurgePlan) GetRemotePurge() *RemotePurge {
+	if x != nil {
+		return x.RemotePurge
+	}
+	return nil
+}
+
+type RemotePurge struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject *Ancestor              `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// As in PurgeWorkspace.
+	Name             string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	BeforeGeneration uint64 `protobuf:"varint,3,opt,name=before_generation,json=beforeGeneration,proto3" json:"before_generation,omitempty"`
+	// The ancestors in other cells to which a mount may have uploaded the content.
+	UploadSourceIds [][]byte `protobuf:"bytes,4,rep,name=upload_source_ids,json=uploadSourceIds,proto3" json:"upload_source_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RemotePurge) Reset() {
+	*x = RemotePurge{}
+	mi := &file_purge_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemotePurge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemotePurge) ProtoMessage() {}
+
+func (x *RemotePurge) ProtoReflect() protoreflect.Message {
+	mi := &file_purge_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemotePurge.ProtoReflect.Descriptor instead.
+func (*RemotePurge) Descriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RemotePurge) GetSubject() *Ancestor {
+	if x != nil {
+		return x.Subject
+	}
+	return nil
+}
+
+func (x *RemotePurge) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RemotePurge) GetBeforeGeneration() uint64 {
+	if x != nil {
+		return x.BeforeGeneration
+	}
+	return 0
+}
+
+func (x *RemotePurge) GetUploadSourceIds() [][]byte {
+	if x != nil {
+		return x.UploadSourceIds
+	}
+	return nil
+}
+
 type ListContentHoldersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WorkspaceId   []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
@@ -260,7 +403,7 @@ type ListContentHoldersRequest struct {
 
 func (x *ListContentHoldersRequest) Reset() {
 	*x = ListContentHoldersRequest{}
-	mi := &file_purge_proto_msgTypes[4]
+	mi := &file_purge_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +415,7 @@ func (x *ListContentHoldersRequest) String() string {
 func (*ListContentHoldersRequest) ProtoMessage() {}
 
 func (x *ListContentHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_purge_proto_msgTypes[4]
+	mi := &file_purge_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +428,7 @@ func (x *ListContentHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContentHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ListContentHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_purge_proto_rawDescGZIP(), []int{4}
+	return file_purge_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListContentHoldersRequest) GetWorkspaceId() []byte {
@@ -305,14 +448,18 @@ type PurgeWorkspace struct {
 	// The name that the request gave. The workspace must still have it.
 	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	// The log index at which copies was listed.
-	PlannedIndex  uint64 `protobuf:"varint,5,opt,name=planned_index,json=plannedIndex,proto3" json:"planned_index,omitempty"`
+	PlannedIndex uint64 `protobuf:"varint,5,opt,name=planned_index,json=plannedIndex,proto3" json:"planned_index,omitempty"`
+	// Since version 4. As in PurgeRecord.
+	HoldersDigest []byte `protobuf:"bytes,6,opt,name=holders_digest,json=holdersDigest,proto3" json:"holders_digest,omitempty"`
+	// Since version 4. Set if another cell stores the workspace. This one then only erases what its descendants no longer retain.
+	RemoteSubject *Ancestor `protobuf:"bytes,7,opt,name=remote_subject,json=remoteSubject,proto3" json:"remote_subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PurgeWorkspace) Reset() {
 	*x = PurgeWorkspace{}
-	mi := &file_purge_proto_msgTypes[5]
+	mi := &file_purge_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +471,7 @@ func (x *PurgeWorkspace) String() string {
 func (*PurgeWorkspace) ProtoMessage() {}
 
 func (x *PurgeWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_purge_proto_msgTypes[5]
+	mi := &file_purge_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +484,7 @@ func (x *PurgeWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeWorkspace.ProtoReflect.Descriptor instead.
 func (*PurgeWorkspace) Descriptor() ([]byte, []int) {
-	return file_purge_proto_rawDescGZIP(), []int{5}
+	return file_purge_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PurgeWorkspace) GetWorkspaceId() []byte {
@@ -375,6 +522,20 @@ func (x *PurgeWorkspace) GetPlannedIndex() uint64 {
 	return 0
 }
 
+func (x *PurgeWorkspace) GetHoldersDigest() []byte {
+	if x != nil {
+		return x.HoldersDigest
+	}
+	return nil
+}
+
+func (x *PurgeWorkspace) GetRemoteSubject() *Ancestor {
+	if x != nil {
+		return x.RemoteSubject
+	}
+	return nil
+}
+
 // A workspace that copied chunks or references to packs from the purged one, which included those of its history.
 type WorkspaceCopy struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -387,7 +548,7 @@ type WorkspaceCopy struct {
 
 func (x *WorkspaceCopy) Reset() {
 	*x = WorkspaceCopy{}
-	mi := &file_purge_proto_msgTypes[6]
+	mi := &file_purge_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +560,7 @@ func (x *WorkspaceCopy) String() string {
 func (*WorkspaceCopy) ProtoMessage() {}
 
 func (x *WorkspaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_purge_proto_msgTypes[6]
+	mi := &file_purge_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +573,7 @@ func (x *WorkspaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkspaceCopy.ProtoReflect.Descriptor instead.
 func (*WorkspaceCopy) Descriptor() ([]byte, []int) {
-	return file_purge_proto_rawDescGZIP(), []int{6}
+	return file_purge_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WorkspaceCopy) GetWorkspaceId() []byte {
@@ -441,7 +602,7 @@ type FinishPurge struct {
 
 func (x *FinishPurge) Reset() {
 	*x = FinishPurge{}
-	mi := &file_purge_proto_msgTypes[7]
+	mi := &file_purge_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +614,7 @@ func (x *FinishPurge) String() string {
 func (*FinishPurge) ProtoMessage() {}
 
 func (x *FinishPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_purge_proto_msgTypes[7]
+	mi := &file_purge_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +627,7 @@ func (x *FinishPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishPurge.ProtoReflect.Descriptor instead.
 func (*FinishPurge) Descriptor() ([]byte, []int) {
-	return file_purge_proto_rawDescGZIP(), []int{7}
+	return file_purge_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FinishPurge) GetWorkspaceId() []byte {
@@ -493,7 +654,7 @@ type DropUploads struct {
 
 func (x *DropUploads) Reset() {
 	*x = DropUploads{}
-	mi := &file_purge_proto_msgTypes[8]
+	mi := &file_purge_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +666,7 @@ func (x *DropUploads) String() string {
 func (*DropUploads) ProtoMessage() {}
 
 func (x *DropUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_purge_proto_msgTypes[8]
+	mi := &file_purge_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +679,7 @@ func (x *DropUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropUploads.ProtoReflect.Descriptor instead.
 func (*DropUploads) Descriptor() ([]byte, []int) {
-	return file_purge_proto_rawDescGZIP(), []int{8}
+	return file_purge_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DropUploads) GetLayouts() []*UploadedLayout {
@@ -538,7 +699,7 @@ type UploadedLayout struct {
 
 func (x *UploadedLayout) Reset() {
 	*x = UploadedLayout{}
-	mi := &file_purge_proto_msgTypes[9]
+	mi := &file_purge_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +711,7 @@ func (x *UploadedLayout) String() string {
 func (*UploadedLayout) ProtoMessage() {}
 
 func (x *UploadedLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_purge_proto_msgTypes[9]
+	mi := &file_purge_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +724,7 @@ func (x *UploadedLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadedLayout.ProtoReflect.Descriptor instead.
 func (*UploadedLayout) Descriptor() ([]byte, []int) {
-	return file_purge_proto_rawDescGZIP(), []int{9}
+	return file_purge_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UploadedLayout) GetPackId() []byte {
@@ -599,13 +760,21 @@ type PurgeRecord struct {
 	FenceIndex uint64 `protobuf:"varint,10,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
 	// Since version 3. As in WorkspaceRecord. The purges of those workspaces wait for this one.
 	PurgedSourceIds [][]byte `protobuf:"bytes,11,rep,name=purged_source_ids,json=purgedSourceIds,proto3" json:"purged_source_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Since version 4, like the following fields. The log index of the last PurgeWorkspace.
+	RequestedIndex uint64 `protobuf:"varint,12,opt,name=requested_index,json=requestedIndex,proto3" json:"requested_index,omitempty"`
+	// Identifies the holders that had been removed by then. A repeat starts the purge again if it has changed.
+	HoldersDigest []byte `protobuf:"bytes,13,opt,name=holders_digest,json=holdersDigest,proto3" json:"holders_digest,omitempty"`
+	// Storage does not know where the content was, so each node erases everything that is no longer retained.
+	CoversAll bool `protobuf:"varint,14,opt,name=covers_all,json=coversAll,proto3" json:"covers_all,omitempty"`
+	// The log index of the first PurgeWorkspace.
+	FirstIndex    uint64 `protobuf:"varint,15,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PurgeRecord) Reset() {
 	*x = PurgeRecord{}
-	mi := &file_purge_proto_msgTypes[10]
+	mi := &file_purge_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +786,7 @@ func (x *PurgeRecord) String() string {
 func (*PurgeRecord) ProtoMessage() {}
 
 func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_purge_proto_msgTypes[10]
+	mi := &file_purge_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +799,7 @@ func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRecord.ProtoReflect.Descriptor instead.
 func (*PurgeRecord) Descriptor() ([]byte, []int) {
-	return file_purge_proto_rawDescGZIP(), []int{10}
+	return file_purge_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PurgeRecord) GetWorkspaceId() []byte {
@@ -710,141 +879,50 @@ func (x *PurgeRecord) GetPurgedSourceIds() [][]byte {
 	return nil
 }
 
-type ListPurgesRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A finish_index.
-	AfterIndex uint64 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
-	// The fence_index that came with after_index. If it is set and not current, the list also has every purge since the next fence.
-	FenceIndex *uint64 `protobuf:"varint,2,opt,name=fence_index,json=fenceIndex,proto3,oneof" json:"fence_index,omitempty"`
-	// If fence_index is not current, the list also has every purge that this lacks. Release ee6ba23 ignores it.
-	Listed        *ListedPurges `protobuf:"bytes,3,opt,name=listed,proto3" json:"listed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListPurgesRequest) Reset() {
-	*x = ListPurgesRequest{}
-	mi := &file_purge_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListPurgesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListPurgesRequest) ProtoMessage() {}
-
-func (x *ListPurgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_purge_proto_msgTypes[11]
+func (x *PurgeRecord) GetRequestedIndex() uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListPurgesRequest.ProtoReflect.Descriptor instead.
-func (*ListPurgesRequest) Descriptor() ([]byte, []int) {
-	return file_purge_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *ListPurgesRequest) GetAfterIndex() uint64 {
-	if x != nil {
-		return x.AfterIndex
+		return x.RequestedIndex
 	}
 	return 0
 }
 
-func (x *ListPurgesRequest) GetFenceIndex() uint64 {
-	if x != nil && x.FenceIndex != nil {
-		return *x.FenceIndex
-	}
-	return 0
-}
-
-func (x *ListPurgesRequest) GetListed() *ListedPurges {
+func (x *PurgeRecord) GetHoldersDigest() []byte {
 	if x != nil {
-		return x.Listed
+		return x.HoldersDigest
 	}
 	return nil
 }
 
-// The purges that an executor has received.
-type ListedPurges struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// It says nothing about the purges up to this finish_index.
-	AfterIndex uint64 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
-	// Each has only finish_index and finish_clock.
-	Purges        []*PurgeRecord `protobuf:"bytes,2,rep,name=purges,proto3" json:"purges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListedPurges) Reset() {
-	*x = ListedPurges{}
-	mi := &file_purge_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListedPurges) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListedPurges) ProtoMessage() {}
-
-func (x *ListedPurges) ProtoReflect() protoreflect.Message {
-	mi := &file_purge_proto_msgTypes[12]
+func (x *PurgeRecord) GetCoversAll() bool {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.CoversAll
 	}
-	return mi.MessageOf(x)
+	return false
 }
 
-// Deprecated: Use ListedPurges.ProtoReflect.Descriptor instead.
-func (*ListedPurges) Descriptor() ([]byte, []int) {
-	return file_purge_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *ListedPurges) GetAfterIndex() uint64 {
+func (x *PurgeRecord) GetFirstIndex() uint64 {
 	if x != nil {
-		return x.AfterIndex
+		return x.FirstIndex
 	}
 	return 0
 }
 
-func (x *ListedPurges) GetPurges() []*PurgeRecord {
-	if x != nil {
-		return x.Purges
-	}
-	return nil
-}
-
+// One page of the finished purges.
 type ListPurgesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first of the purges that finished after after_index, in that order, with only the fields that name their generations.
+	// In the order of finish_index.
 	Purges []*PurgeRecord `protobuf:"bytes,1,rep,name=purges,proto3" json:"purges,omitempty"`
-	// Some of them are no longer recorded, or after_index is from a lost log. The node must erase what any purge may have dropped.
+	// Some of them are no longer recorded, or the reader's index is from a lost log. The node must erase what any purge may have dropped.
 	IsIncomplete bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
-	// The next request's after_index.
-	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	// GlobalRecord.fence_index, for the next request. A build that supports only version 2 leaves it unset.
-	FenceIndex    *uint64 `protobuf:"varint,4,opt,name=fence_index,json=fenceIndex,proto3,oneof" json:"fence_index,omitempty"`
+	// The next page follows this finish_index.
+	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListPurgesResponse) Reset() {
 	*x = ListPurgesResponse{}
-	mi := &file_purge_proto_msgTypes[13]
+	mi := &file_purge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +934,7 @@ func (x *ListPurgesResponse) String() string {
 func (*ListPurgesResponse) ProtoMessage() {}
 
 func (x *ListPurgesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_purge_proto_msgTypes[13]
+	mi := &file_purge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +947,7 @@ func (x *ListPurgesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPurgesResponse.ProtoReflect.Descriptor instead.
 func (*ListPurgesResponse) Descriptor() ([]byte, []int) {
-	return file_purge_proto_rawDescGZIP(), []int{13}
+	return file_purge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPurgesResponse) GetPurges() []*PurgeRecord {
@@ -893,27 +971,610 @@ func (x *ListPurgesResponse) GetLastIndex() uint64 {
 	return 0
 }
 
-func (x *ListPurgesResponse) GetFenceIndex() uint64 {
-	if x != nil && x.FenceIndex != nil {
-		return *x.FenceIndex
+type GetPurgeCounterRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPurgeCounterRequest) Reset() {
+	*x = GetPurgeCounterRequest{}
+	mi := &file_purge_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPurgeCounterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPurgeCounterRequest) ProtoMessage() {}
+
+func (x *GetPurgeCounterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_purge_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPurgeCounterRequest.ProtoReflect.Descriptor instead.
+func (*GetPurgeCounterRequest) Descriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{13}
+}
+
+// It changes whenever a purge finishes. Indexes are comparable only if the other fields are equal. Since version 4.
+type PurgeCounter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in GlobalRecord.
+	PurgeIndex    uint64 `protobuf:"varint,1,opt,name=purge_index,json=purgeIndex,proto3" json:"purge_index,omitempty"`
+	FenceIndex    uint64 `protobuf:"varint,2,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	ClusterEpoch  []byte `protobuf:"bytes,3,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeCounter) Reset() {
+	*x = PurgeCounter{}
+	mi := &file_purge_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeCounter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeCounter) ProtoMessage() {}
+
+func (x *PurgeCounter) ProtoReflect() protoreflect.Message {
+	mi := &file_purge_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeCounter.ProtoReflect.Descriptor instead.
+func (*PurgeCounter) Descriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PurgeCounter) GetPurgeIndex() uint64 {
+	if x != nil {
+		return x.PurgeIndex
 	}
 	return 0
 }
 
-// A node has erased the purges whose finish_index is at most index and not in pending_indexes.
+func (x *PurgeCounter) GetFenceIndex() uint64 {
+	if x != nil {
+		return x.FenceIndex
+	}
+	return 0
+}
+
+func (x *PurgeCounter) GetClusterEpoch() []byte {
+	if x != nil {
+		return x.ClusterEpoch
+	}
+	return nil
+}
+
+type ListCachePurgesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It selects the purges above this finish_index, up to counter.
+	AfterIndex uint64        `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	Counter    *PurgeCounter `protobuf:"bytes,2,opt,name=counter,proto3" json:"counter,omitempty"`
+	// The workspace IDs under which the executor stores content.
+	CacheIds      [][]byte `protobuf:"bytes,3,rep,name=cache_ids,json=cacheIds,proto3" json:"cache_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCachePurgesRequest) Reset() {
+	*x = ListCachePurgesRequest{}
+	mi := &file_purge_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCachePurgesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCachePurgesRequest) ProtoMessage() {}
+
+func (x *ListCachePurgesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_purge_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCachePurgesRequest.ProtoReflect.Descriptor instead.
+func (*ListCachePurgesRequest) Descriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListCachePurgesRequest) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+func (x *ListCachePurgesRequest) GetCounter() *PurgeCounter {
+	if x != nil {
+		return x.Counter
+	}
+	return nil
+}
+
+func (x *ListCachePurgesRequest) GetCacheIds() [][]byte {
+	if x != nil {
+		return x.CacheIds
+	}
+	return nil
+}
+
+type ListCachePurgesResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Purges []*CachePurge          `protobuf:"bytes,1,rep,name=purges,proto3" json:"purges,omitempty"`
+	// Those of cache_ids that may have the content of any purge.
+	UnknownCacheIds [][]byte `protobuf:"bytes,2,rep,name=unknown_cache_ids,json=unknownCacheIds,proto3" json:"unknown_cache_ids,omitempty"`
+	// The next request's after_index.
+	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCachePurgesResponse) Reset() {
+	*x = ListCachePurgesResponse{}
+	mi := &file_purge_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCachePurgesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCachePurgesResponse) ProtoMessage() {}
+
+func (x *ListCachePurgesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_purge_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCachePurgesResponse.ProtoReflect.Descriptor instead.
+func (*ListCachePurgesResponse) Descriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListCachePurgesResponse) GetPurges() []*CachePurge {
+	if x != nil {
+		return x.Purges
+	}
+	return nil
+}
+
+func (x *ListCachePurgesResponse) GetUnknownCacheIds() [][]byte {
+	if x != nil {
+		return x.UnknownCacheIds
+	}
+	return nil
+}
+
+func (x *ListCachePurgesResponse) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+type CachePurge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 stands for the purges that are no longer recorded.
+	FinishIndex uint64 `protobuf:"varint,1,opt,name=finish_index,json=finishIndex,proto3" json:"finish_index,omitempty"`
+	// Those of the request's cache_ids that may have its content.
+	CacheIds [][]byte `protobuf:"bytes,2,rep,name=cache_ids,json=cacheIds,proto3" json:"cache_ids,omitempty"`
+	// If set, the purge also covers the lost workspaces that had this name.
+	LostName      string `protobuf:"bytes,3,opt,name=lost_name,json=lostName,proto3" json:"lost_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CachePurge) Reset() {
+	*x = CachePurge{}
+	mi := &file_purge_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CachePurge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CachePurge) ProtoMessage() {}
+
+func (x *CachePurge) ProtoReflect() protoreflect.Message {
+	mi := &file_purge_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CachePurge.ProtoReflect.Descriptor instead.
+func (*CachePurge) Descriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CachePurge) GetFinishIndex() uint64 {
+	if x != nil {
+		return x.FinishIndex
+	}
+	return 0
+}
+
+func (x *CachePurge) GetCacheIds() [][]byte {
+	if x != nil {
+		return x.CacheIds
+	}
+	return nil
+}
+
+func (x *CachePurge) GetLostName() string {
+	if x != nil {
+		return x.LostName
+	}
+	return ""
+}
+
+type CheckGenerationsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generations   []*CachedGeneration    `protobuf:"bytes,1,rep,name=generations,proto3" json:"generations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckGenerationsRequest) Reset() {
+	*x = CheckGenerationsRequest{}
+	mi := &file_purge_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckGenerationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckGenerationsRequest) ProtoMessage() {}
+
+func (x *CheckGenerationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_purge_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckGenerationsRequest.ProtoReflect.Descriptor instead.
+func (*CheckGenerationsRequest) Descriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CheckGenerationsRequest) GetGenerations() []*CachedGeneration {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+type CachedGeneration struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	Generation  uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// As in GenerationInfo. It is empty if only a pin is cached, and then matches any.
+	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CachedGeneration) Reset() {
+	*x = CachedGeneration{}
+	mi := &file_purge_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CachedGeneration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CachedGeneration) ProtoMessage() {}
+
+func (x *CachedGeneration) ProtoReflect() protoreflect.Message {
+	mi := &file_purge_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CachedGeneration.ProtoReflect.Descriptor instead.
+func (*CachedGeneration) Descriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CachedGeneration) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *CachedGeneration) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *CachedGeneration) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+type CheckGenerationsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the request.
+	Statuses      []GenerationStatus `protobuf:"varint,1,rep,packed,name=statuses,proto3,enum=snapws.v1.GenerationStatus" json:"statuses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckGenerationsResponse) Reset() {
+	*x = CheckGenerationsResponse{}
+	mi := &file_purge_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckGenerationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckGenerationsResponse) ProtoMessage() {}
+
+func (x *CheckGenerationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_purge_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckGenerationsResponse.ProtoReflect.Descriptor instead.
+func (*CheckGenerationsResponse) Descriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CheckGenerationsResponse) GetStatuses() []GenerationStatus {
+	if x != nil {
+		return x.Statuses
+	}
+	return nil
+}
+
+// Declares that no executor exists but those with a session and these. Since version 4.
+type ConfirmExecutors struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmExecutors) Reset() {
+	*x = ConfirmExecutors{}
+	mi := &file_purge_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmExecutors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmExecutors) ProtoMessage() {}
+
+func (x *ConfirmExecutors) ProtoReflect() protoreflect.Message {
+	mi := &file_purge_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmExecutors.ProtoReflect.Descriptor instead.
+func (*ConfirmExecutors) Descriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ConfirmExecutors) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type ConfirmExecutorsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmExecutorsResponse) Reset() {
+	*x = ConfirmExecutorsResponse{}
+	mi := &file_purge_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmExecutorsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmExecutorsResponse) ProtoMessage() {}
+
+func (x *ConfirmExecutorsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_purge_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmExecutorsResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmExecutorsResponse) Descriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{22}
+}
+
+type DiscardLostRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardLostRequest) Reset() {
+	*x = DiscardLostRequest{}
+	mi := &file_purge_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardLostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardLostRequest) ProtoMessage() {}
+
+func (x *DiscardLostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_purge_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardLostRequest.ProtoReflect.Descriptor instead.
+func (*DiscardLostRequest) Descriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{23}
+}
+
+type DiscardLostResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardLostResponse) Reset() {
+	*x = DiscardLostResponse{}
+	mi := &file_purge_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardLostResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardLostResponse) ProtoMessage() {}
+
+func (x *DiscardLostResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_purge_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardLostResponse.ProtoReflect.Descriptor instead.
+func (*DiscardLostResponse) Descriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{24}
+}
+
+// An executor has erased the purges up to counter, except those whose finish_index is in pending_indexes.
 type ErasureProgress struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Index          uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	PendingIndexes []uint64               `protobuf:"varint,2,rep,packed,name=pending_indexes,json=pendingIndexes,proto3" json:"pending_indexes,omitempty"`
-	// The GlobalRecord.fence_index of the log that has these indexes. Under another one they may belong to lost entries.
-	FenceIndex    uint64 `protobuf:"varint,3,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only release 53cc2b5 sends index and fence_index. Version 3 stores them, and they prove nothing at version 4.
+	Index          uint64   `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	PendingIndexes []uint64 `protobuf:"varint,2,rep,packed,name=pending_indexes,json=pendingIndexes,proto3" json:"pending_indexes,omitempty"`
+	FenceIndex     uint64   `protobuf:"varint,3,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	// Since version 4.
+	Counter       *PurgeCounter `protobuf:"bytes,4,opt,name=counter,proto3" json:"counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ErasureProgress) Reset() {
 	*x = ErasureProgress{}
-	mi := &file_purge_proto_msgTypes[14]
+	mi := &file_purge_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1586,7 @@ func (x *ErasureProgress) String() string {
 func (*ErasureProgress) ProtoMessage() {}
 
 func (x *ErasureProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_purge_proto_msgTypes[14]
+	mi := &file_purge_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1599,7 @@ func (x *ErasureProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureProgress.ProtoReflect.Descriptor instead.
 func (*ErasureProgress) Descriptor() ([]byte, []int) {
-	return file_purge_proto_rawDescGZIP(), []int{14}
+	return file_purge_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ErasureProgress) GetIndex() uint64 {
@@ -962,6 +1623,13 @@ func (x *ErasureProgress) GetFenceIndex() uint64 {
 	return 0
 }
 
+func (x *ErasureProgress) GetCounter() *PurgeCounter {
+	if x != nil {
+		return x.Counter
+	}
+	return nil
+}
+
 // An executor's record of a workspace whose content it may have cached.
 type CachedName struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -978,7 +1646,7 @@ type CachedName struct {
 
 func (x *CachedName) Reset() {
 	*x = CachedName{}
-	mi := &file_purge_proto_msgTypes[15]
+	mi := &file_purge_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1658,7 @@ func (x *CachedName) String() string {
 func (*CachedName) ProtoMessage() {}
 
 func (x *CachedName) ProtoReflect() protoreflect.Message {
-	mi := &file_purge_proto_msgTypes[15]
+	mi := &file_purge_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1671,7 @@ func (x *CachedName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedName.ProtoReflect.Descriptor instead.
 func (*CachedName) Descriptor() ([]byte, []int) {
-	return file_purge_proto_rawDescGZIP(), []int{15}
+	return file_purge_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CachedName) GetName() string {
@@ -1045,29 +1713,38 @@ var File_purge_proto protoreflect.FileDescriptor
 
 const file_purge_proto_rawDesc = "" +
 	"\n" +
-	"\vpurge.proto\x12\tsnapws.v1\"q\n" +
+	"\vpurge.proto\x12\tsnapws.v1\x1a\x0eancestry.proto\"q\n" +
 	"\fPurgeRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12+\n" +
 	"\x11before_generation\x18\x02 \x01(\x04R\x10beforeGeneration\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"v\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\"\x9e\x01\n" +
 	"\rPurgeResponse\x12-\n" +
 	"\x12purged_generations\x18\x01 \x01(\x03R\x11purgedGenerations\x126\n" +
-	"\tremaining\x18\x02 \x03(\v2\x18.snapws.v1.ContentHolderR\tremaining\"7\n" +
+	"\tremaining\x18\x02 \x03(\v2\x18.snapws.v1.ContentHolderR\tremaining\x12&\n" +
+	"\x0fis_unknown_name\x18\x03 \x01(\bR\risUnknownName\"7\n" +
 	"\rContentHolder\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x92\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xcd\x01\n" +
 	"\tPurgePlan\x127\n" +
 	"\toperation\x18\x01 \x01(\v2\x19.snapws.v1.PurgeWorkspaceR\toperation\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12)\n" +
-	"\x10generation_count\x18\x03 \x01(\x03R\x0fgenerationCount\">\n" +
+	"\x10generation_count\x18\x03 \x01(\x03R\x0fgenerationCount\x129\n" +
+	"\fremote_purge\x18\x04 \x01(\v2\x16.snapws.v1.RemotePurgeR\vremotePurge\"\xa9\x01\n" +
+	"\vRemotePurge\x12-\n" +
+	"\asubject\x18\x01 \x01(\v2\x13.snapws.v1.AncestorR\asubject\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
+	"\x11before_generation\x18\x03 \x01(\x04R\x10beforeGeneration\x12*\n" +
+	"\x11upload_source_ids\x18\x04 \x03(\fR\x0fuploadSourceIds\">\n" +
 	"\x19ListContentHoldersRequest\x12!\n" +
-	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\"\xcb\x01\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\"\xae\x02\n" +
 	"\x0ePurgeWorkspace\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12+\n" +
 	"\x11before_generation\x18\x02 \x01(\x04R\x10beforeGeneration\x120\n" +
 	"\x06copies\x18\x03 \x03(\v2\x18.snapws.v1.WorkspaceCopyR\x06copies\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12#\n" +
-	"\rplanned_index\x18\x05 \x01(\x04R\fplannedIndex\"i\n" +
+	"\rplanned_index\x18\x05 \x01(\x04R\fplannedIndex\x12%\n" +
+	"\x0eholders_digest\x18\x06 \x01(\fR\rholdersDigest\x12:\n" +
+	"\x0eremote_subject\x18\a \x01(\v2\x13.snapws.v1.AncestorR\rremoteSubject\"i\n" +
 	"\rWorkspaceCopy\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x125\n" +
 	"\x17is_of_purged_generation\x18\x02 \x01(\bR\x14isOfPurgedGeneration\"Q\n" +
@@ -1079,7 +1756,7 @@ const file_purge_proto_rawDesc = "" +
 	"\alayouts\x18\x01 \x03(\v2\x19.snapws.v1.UploadedLayoutR\alayouts\"F\n" +
 	"\x0eUploadedLayout\x12\x17\n" +
 	"\apack_id\x18\x01 \x01(\fR\x06packId\x12\x1b\n" +
-	"\tlayout_id\x18\x02 \x01(\fR\blayoutId\"\x8b\x03\n" +
+	"\tlayout_id\x18\x02 \x01(\fR\blayoutId\"\x9b\x04\n" +
 	"\vPurgeRecord\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -1094,31 +1771,61 @@ const file_purge_proto_rawDesc = "" +
 	"\vfence_index\x18\n" +
 	" \x01(\x04R\n" +
 	"fenceIndex\x12*\n" +
-	"\x11purged_source_ids\x18\v \x03(\fR\x0fpurgedSourceIds\"\x9b\x01\n" +
-	"\x11ListPurgesRequest\x12\x1f\n" +
-	"\vafter_index\x18\x01 \x01(\x04R\n" +
-	"afterIndex\x12$\n" +
-	"\vfence_index\x18\x02 \x01(\x04H\x00R\n" +
-	"fenceIndex\x88\x01\x01\x12/\n" +
-	"\x06listed\x18\x03 \x01(\v2\x17.snapws.v1.ListedPurgesR\x06listedB\x0e\n" +
-	"\f_fence_index\"_\n" +
-	"\fListedPurges\x12\x1f\n" +
-	"\vafter_index\x18\x01 \x01(\x04R\n" +
-	"afterIndex\x12.\n" +
-	"\x06purges\x18\x02 \x03(\v2\x16.snapws.v1.PurgeRecordR\x06purges\"\xbe\x01\n" +
+	"\x11purged_source_ids\x18\v \x03(\fR\x0fpurgedSourceIds\x12'\n" +
+	"\x0frequested_index\x18\f \x01(\x04R\x0erequestedIndex\x12%\n" +
+	"\x0eholders_digest\x18\r \x01(\fR\rholdersDigest\x12\x1d\n" +
+	"\n" +
+	"covers_all\x18\x0e \x01(\bR\tcoversAll\x12\x1f\n" +
+	"\vfirst_index\x18\x0f \x01(\x04R\n" +
+	"firstIndex\"\x8e\x01\n" +
 	"\x12ListPurgesResponse\x12.\n" +
 	"\x06purges\x18\x01 \x03(\v2\x16.snapws.v1.PurgeRecordR\x06purges\x12#\n" +
 	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12$\n" +
-	"\vfence_index\x18\x04 \x01(\x04H\x00R\n" +
-	"fenceIndex\x88\x01\x01B\x0e\n" +
-	"\f_fence_index\"q\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndexJ\x04\b\x04\x10\x05\"\x18\n" +
+	"\x16GetPurgeCounterRequest\"u\n" +
+	"\fPurgeCounter\x12\x1f\n" +
+	"\vpurge_index\x18\x01 \x01(\x04R\n" +
+	"purgeIndex\x12\x1f\n" +
+	"\vfence_index\x18\x02 \x01(\x04R\n" +
+	"fenceIndex\x12#\n" +
+	"\rcluster_epoch\x18\x03 \x01(\fR\fclusterEpoch\"\x89\x01\n" +
+	"\x16ListCachePurgesRequest\x12\x1f\n" +
+	"\vafter_index\x18\x01 \x01(\x04R\n" +
+	"afterIndex\x121\n" +
+	"\acounter\x18\x02 \x01(\v2\x17.snapws.v1.PurgeCounterR\acounter\x12\x1b\n" +
+	"\tcache_ids\x18\x03 \x03(\fR\bcacheIds\"\x93\x01\n" +
+	"\x17ListCachePurgesResponse\x12-\n" +
+	"\x06purges\x18\x01 \x03(\v2\x15.snapws.v1.CachePurgeR\x06purges\x12*\n" +
+	"\x11unknown_cache_ids\x18\x02 \x03(\fR\x0funknownCacheIds\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"i\n" +
+	"\n" +
+	"CachePurge\x12!\n" +
+	"\ffinish_index\x18\x01 \x01(\x04R\vfinishIndex\x12\x1b\n" +
+	"\tcache_ids\x18\x02 \x03(\fR\bcacheIds\x12\x1b\n" +
+	"\tlost_name\x18\x03 \x01(\tR\blostName\"X\n" +
+	"\x17CheckGenerationsRequest\x12=\n" +
+	"\vgenerations\x18\x01 \x03(\v2\x1b.snapws.v1.CachedGenerationR\vgenerations\"m\n" +
+	"\x10CachedGeneration\x12!\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"S\n" +
+	"\x18CheckGenerationsResponse\x127\n" +
+	"\bstatuses\x18\x01 \x03(\x0e2\x1b.snapws.v1.GenerationStatusR\bstatuses\"(\n" +
+	"\x10ConfirmExecutors\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x1a\n" +
+	"\x18ConfirmExecutorsResponse\"\x14\n" +
+	"\x12DiscardLostRequest\"\x15\n" +
+	"\x13DiscardLostResponse\"\xa4\x01\n" +
 	"\x0fErasureProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
 	"\x0fpending_indexes\x18\x02 \x03(\x04R\x0ependingIndexes\x12\x1f\n" +
 	"\vfence_index\x18\x03 \x01(\x04R\n" +
-	"fenceIndex\"\x9e\x01\n" +
+	"fenceIndex\x121\n" +
+	"\acounter\x18\x04 \x01(\v2\x17.snapws.v1.PurgeCounterR\acounter\"\x9e\x01\n" +
 	"\n" +
 	"CachedName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
@@ -1127,7 +1834,12 @@ const file_purge_proto_rawDesc = "" +
 	"\vfence_index\x18\x04 \x01(\x04R\n" +
 	"fenceIndex\x12\x1f\n" +
 	"\vrecorded_ns\x18\x05 \x01(\x03R\n" +
-	"recordedNsB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
+	"recordedNs*\x93\x01\n" +
+	"\x10GenerationStatus\x12\x1e\n" +
+	"\x1aGENERATION_STATUS_RETAINED\x10\x00\x12\x1d\n" +
+	"\x19GENERATION_STATUS_DROPPED\x10\x01\x12\x1a\n" +
+	"\x16GENERATION_STATUS_LOST\x10\x02\x12$\n" +
+	" GENERATION_STATUS_WORKSPACE_LOST\x10\x03B&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
 	file_purge_proto_rawDescOnce sync.Once
@@ -1141,39 +1853,59 @@ func file_purge_proto_rawDescGZIP() []byte {
 	return file_purge_proto_rawDescData
 }
 
-var file_purge_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_purge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_purge_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_purge_proto_goTypes = []any{
-	(*PurgeRequest)(nil),              // 0: snapws.v1.PurgeRequest
-	(*PurgeResponse)(nil),             // 1: snapws.v1.PurgeResponse
-	(*ContentHolder)(nil),             // 2: snapws.v1.ContentHolder
-	(*PurgePlan)(nil),                 // 3: snapws.v1.PurgePlan
-	(*ListContentHoldersRequest)(nil), // 4: snapws.v1.ListContentHoldersRequest
-	(*PurgeWorkspace)(nil),            // 5: snapws.v1.PurgeWorkspace
-	(*WorkspaceCopy)(nil),             // 6: snapws.v1.WorkspaceCopy
-	(*FinishPurge)(nil),               // 7: snapws.v1.FinishPurge
-	(*DropUploads)(nil),               // 8: snapws.v1.DropUploads
-	(*UploadedLayout)(nil),            // 9: snapws.v1.UploadedLayout
-	(*PurgeRecord)(nil),               // 10: snapws.v1.PurgeRecord
-	(*ListPurgesRequest)(nil),         // 11: snapws.v1.ListPurgesRequest
-	(*ListedPurges)(nil),              // 12: snapws.v1.ListedPurges
+	(GenerationStatus)(0),             // 0: snapws.v1.GenerationStatus
+	(*PurgeRequest)(nil),              // 1: snapws.v1.PurgeRequest
+	(*PurgeResponse)(nil),             // 2: snapws.v1.PurgeResponse
+	(*ContentHolder)(nil),             // 3: snapws.v1.ContentHolder
+	(*PurgePlan)(nil),                 // 4: snapws.v1.PurgePlan
+	(*RemotePurge)(nil),               // 5: snapws.v1.RemotePurge
+	(*ListContentHoldersRequest)(nil), // 6: snapws.v1.ListContentHoldersRequest
+	(*PurgeWorkspace)(nil),            // 7: snapws.v1.PurgeWorkspace
+	(*WorkspaceCopy)(nil),             // 8: snapws.v1.WorkspaceCopy
+	(*FinishPurge)(nil),               // 9: snapws.v1.FinishPurge
+	(*DropUploads)(nil),               // 10: snapws.v1.DropUploads
+	(*UploadedLayout)(nil),            // 11: snapws.v1.UploadedLayout
+	(*PurgeRecord)(nil),               // 12: snapws.v1.PurgeRecord
 	(*ListPurgesResponse)(nil),        // 13: snapws.v1.ListPurgesResponse
-	(*ErasureProgress)(nil),           // 14: snapws.v1.ErasureProgress
-	(*CachedName)(nil),                // 15: snapws.v1.CachedName
+	(*GetPurgeCounterRequest)(nil),    // 14: snapws.v1.GetPurgeCounterRequest
+	(*PurgeCounter)(nil),              // 15: snapws.v1.PurgeCounter
+	(*ListCachePurgesRequest)(nil),    // 16: snapws.v1.ListCachePurgesRequest
+	(*ListCachePurgesResponse)(nil),   // 17: snapws.v1.ListCachePurgesResponse
+	(*CachePurge)(nil),                // 18: snapws.v1.CachePurge
+	(*CheckGenerationsRequest)(nil),   // 19: snapws.v1.CheckGenerationsRequest
+	(*CachedGeneration)(nil),          // 20: snapws.v1.CachedGeneration
+	(*CheckGenerationsResponse)(nil),  // 21: snapws.v1.CheckGenerationsResponse
+	(*ConfirmExecutors)(nil),          // 22: snapws.v1.ConfirmExecutors
+	(*ConfirmExecutorsResponse)(nil),  // 23: snapws.v1.ConfirmExecutorsResponse
+	(*DiscardLostRequest)(nil),        // 24: snapws.v1.DiscardLostRequest
+	(*DiscardLostResponse)(nil),       // 25: snapws.v1.DiscardLostResponse
+	(*ErasureProgress)(nil),           // 26: snapws.v1.ErasureProgress
+	(*CachedName)(nil),                // 27: snapws.v1.CachedName
+	(*Ancestor)(nil),                  // 28: snapws.v1.Ancestor
 }
 var file_purge_proto_depIdxs = []int32{
-	2,  // 0: snapws.v1.PurgeResponse.remaining:type_name -> snapws.v1.ContentHolder
-	5,  // 1: snapws.v1.PurgePlan.operation:type_name -> snapws.v1.PurgeWorkspace
-	6,  // 2: snapws.v1.PurgeWorkspace.copies:type_name -> snapws.v1.WorkspaceCopy
-	9,  // 3: snapws.v1.DropUploads.layouts:type_name -> snapws.v1.UploadedLayout
-	6,  // 4: snapws.v1.PurgeRecord.copies:type_name -> snapws.v1.WorkspaceCopy
-	12, // 5: snapws.v1.ListPurgesRequest.listed:type_name -> snapws.v1.ListedPurges
-	10, // 6: snapws.v1.ListedPurges.purges:type_name -> snapws.v1.PurgeRecord
-	10, // 7: snapws.v1.ListPurgesResponse.purges:type_name -> snapws.v1.PurgeRecord
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	3,  // 0: snapws.v1.PurgeResponse.remaining:type_name -> snapws.v1.ContentHolder
+	7,  // 1: snapws.v1.PurgePlan.operation:type_name -> snapws.v1.PurgeWorkspace
+	5,  // 2: snapws.v1.PurgePlan.remote_purge:type_name -> snapws.v1.RemotePurge
+	28, // 3: snapws.v1.RemotePurge.subject:type_name -> snapws.v1.Ancestor
+	8,  // 4: snapws.v1.PurgeWorkspace.copies:type_name -> snapws.v1.WorkspaceCopy
+	28, // 5: snapws.v1.PurgeWorkspace.remote_subject:type_name -> snapws.v1.Ancestor
+	11, // 6: snapws.v1.DropUploads.layouts:type_name -> snapws.v1.UploadedLayout
+	8,  // 7: snapws.v1.PurgeRecord.copies:type_name -> snapws.v1.WorkspaceCopy
+	12, // 8: snapws.v1.ListPurgesResponse.purges:type_name -> snapws.v1.PurgeRecord
+	15, // 9: snapws.v1.ListCachePurgesRequest.counter:type_name -> snapws.v1.PurgeCounter
+	18, // 10: snapws.v1.ListCachePurgesResponse.purges:type_name -> snapws.v1.CachePurge
+	20, // 11: snapws.v1.CheckGenerationsRequest.generations:type_name -> snapws.v1.CachedGeneration
+	0,  // 12: snapws.v1.CheckGenerationsResponse.statuses:type_name -> snapws.v1.GenerationStatus
+	15, // 13: snapws.v1.ErasureProgress.counter:type_name -> snapws.v1.PurgeCounter
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_purge_proto_init() }
@@ -1181,20 +1913,20 @@ func file_purge_proto_init() {
 	if File_purge_proto != nil {
 		return
 	}
-	file_purge_proto_msgTypes[11].OneofWrappers = []any{}
-	file_purge_proto_msgTypes[13].OneofWrappers = []any{}
+	file_ancestry_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_purge_proto_rawDesc), len(file_purge_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   16,
+			NumEnums:      1,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_purge_proto_goTypes,
 		DependencyIndexes: file_purge_proto_depIdxs,
+		EnumInfos:         file_purge_proto_enumTypes,
 		MessageInfos:      file_purge_proto_msgTypes,
 	}.Build()
 	File_purge_proto = out.File

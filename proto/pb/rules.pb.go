@@ -23,13 +23,18 @@ const (
 
 // Selects fields of PathRules.
 type RuleKinds struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Atomic        bool                   `protobuf:"varint,1,opt,name=atomic,proto3" json:"atomic,omitempty"`
-	Regenerable   bool                   `protobuf:"varint,2,opt,name=regenerable,proto3" json:"regenerable,omitempty"`
-	Exclude       bool                   `protobuf:"varint,3,opt,name=exclude,proto3" json:"exclude,omitempty"`
-	Merge         bool                   `protobuf:"varint,4,opt,name=merge,proto3" json:"merge,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Atomic      bool                   `protobuf:"varint,1,opt,name=atomic,proto3" json:"atomic,omitempty"`
+	Regenerable bool                   `protobuf:"varint,2,opt,name=regenerable,proto3" json:"regenerable,omitempty"`
+	Exclude     bool                   `protobuf:"varint,3,opt,name=exclude,proto3" json:"exclude,omitempty"`
+	Merge       bool                   `protobuf:"varint,4,opt,name=merge,proto3" json:"merge,omitempty"`
+	// Only for UpdateConfigurationRequest.
+	TrackReads           bool `protobuf:"varint,5,opt,name=track_reads,json=trackReads,proto3" json:"track_reads,omitempty"`
+	GitCheckout          bool `protobuf:"varint,6,opt,name=git_checkout,json=gitCheckout,proto3" json:"git_checkout,omitempty"`
+	GitShared            bool `protobuf:"varint,7,opt,name=git_shared,json=gitShared,proto3" json:"git_shared,omitempty"`
+	RegenerableIfIgnored bool `protobuf:"varint,8,opt,name=regenerable_if_ignored,json=regenerableIfIgnored,proto3" json:"regenerable_if_ignored,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RuleKinds) Reset() {
@@ -90,6 +95,88 @@ func (x *RuleKinds) GetMerge() bool {
 	return false
 }
 
+func (x *RuleKinds) GetTrackReads() bool {
+	if x != nil {
+		return x.TrackReads
+	}
+	return false
+}
+
+func (x *RuleKinds) GetGitCheckout() bool {
+	if x != nil {
+		return x.GitCheckout
+	}
+	return false
+}
+
+func (x *RuleKinds) GetGitShared() bool {
+	if x != nil {
+		return x.GitShared
+	}
+	return false
+}
+
+func (x *RuleKinds) GetRegenerableIfIgnored() bool {
+	if x != nil {
+		return x.RegenerableIfIgnored
+	}
+	return false
+}
+
+// Also a command of the log, since version 4.
+type UpdateLabelsRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	// An empty value removes its key. Other keys stay.
+	Labels        map[string]string `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateLabelsRequest) Reset() {
+	*x = UpdateLabelsRequest{}
+	mi := &file_rules_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateLabelsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateLabelsRequest) ProtoMessage() {}
+
+func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rules_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateLabelsRequest.ProtoReflect.Descriptor instead.
+func (*UpdateLabelsRequest) Descriptor() ([]byte, []int) {
+	return file_rules_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UpdateLabelsRequest) GetWorkspace() string {
+	if x != nil {
+		return x.Workspace
+	}
+	return ""
+}
+
+func (x *UpdateLabelsRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 type UpdateRulesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
@@ -102,7 +189,7 @@ type UpdateRulesRequest struct {
 
 func (x *UpdateRulesRequest) Reset() {
 	*x = UpdateRulesRequest{}
-	mi := &file_rules_proto_msgTypes[1]
+	mi := &file_rules_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -114,7 +201,7 @@ func (x *UpdateRulesRequest) String() string {
 func (*UpdateRulesRequest) ProtoMessage() {}
 
 func (x *UpdateRulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rules_proto_msgTypes[1]
+	mi := &file_rules_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -127,7 +214,7 @@ func (x *UpdateRulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRulesRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRulesRequest) Descriptor() ([]byte, []int) {
-	return file_rules_proto_rawDescGZIP(), []int{1}
+	return file_rules_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *UpdateRulesRequest) GetWorkspace() string {
@@ -151,21 +238,145 @@ func (x *UpdateRulesRequest) GetKeptKinds() *RuleKinds {
 	return nil
 }
 
+// Also a command of the log, since version 4. It applies as a whole or not at all.
+type UpdateConfigurationRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	Rules     *PathRules             `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
+	// rules replaces these kinds, and the others stay.
+	ReplacedKinds *RuleKinds `protobuf:"bytes,3,opt,name=replaced_kinds,json=replacedKinds,proto3" json:"replaced_kinds,omitempty"`
+	// Unset to keep the limit.
+	MaxBytes *int64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
+	// As in UpdateLabelsRequest.
+	Labels map[string]string `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// "agent" or empty. Its rules are added before any kind is replaced.
+	Profile string `protobuf:"bytes,6,opt,name=profile,proto3" json:"profile,omitempty"`
+	// Only in the log, in place of profile.
+	AddedRules    *PathRules `protobuf:"bytes,7,opt,name=added_rules,json=addedRules,proto3" json:"added_rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateConfigurationRequest) Reset() {
+	*x = UpdateConfigurationRequest{}
+	mi := &file_rules_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateConfigurationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateConfigurationRequest) ProtoMessage() {}
+
+func (x *UpdateConfigurationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rules_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateConfigurationRequest.ProtoReflect.Descriptor instead.
+func (*UpdateConfigurationRequest) Descriptor() ([]byte, []int) {
+	return file_rules_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UpdateConfigurationRequest) GetWorkspace() string {
+	if x != nil {
+		return x.Workspace
+	}
+	return ""
+}
+
+func (x *UpdateConfigurationRequest) GetRules() *PathRules {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *UpdateConfigurationRequest) GetReplacedKinds() *RuleKinds {
+	if x != nil {
+		return x.ReplacedKinds
+	}
+	return nil
+}
+
+func (x *UpdateConfigurationRequest) GetMaxBytes() int64 {
+	if x != nil && x.MaxBytes != nil {
+		return *x.MaxBytes
+	}
+	return 0
+}
+
+func (x *UpdateConfigurationRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *UpdateConfigurationRequest) GetProfile() string {
+	if x != nil {
+		return x.Profile
+	}
+	return ""
+}
+
+func (x *UpdateConfigurationRequest) GetAddedRules() *PathRules {
+	if x != nil {
+		return x.AddedRules
+	}
+	return nil
+}
+
 var File_rules_proto protoreflect.FileDescriptor
 
 const file_rules_proto_rawDesc = "" +
 	"\n" +
-	"\vrules.proto\x12\tsnapws.v1\x1a\fcommon.proto\"u\n" +
+	"\vrules.proto\x12\tsnapws.v1\x1a\fcommon.proto\"\x8e\x02\n" +
 	"\tRuleKinds\x12\x16\n" +
 	"\x06atomic\x18\x01 \x01(\bR\x06atomic\x12 \n" +
 	"\vregenerable\x18\x02 \x01(\bR\vregenerable\x12\x18\n" +
 	"\aexclude\x18\x03 \x01(\bR\aexclude\x12\x14\n" +
-	"\x05merge\x18\x04 \x01(\bR\x05merge\"\x93\x01\n" +
+	"\x05merge\x18\x04 \x01(\bR\x05merge\x12\x1f\n" +
+	"\vtrack_reads\x18\x05 \x01(\bR\n" +
+	"trackReads\x12!\n" +
+	"\fgit_checkout\x18\x06 \x01(\bR\vgitCheckout\x12\x1d\n" +
+	"\n" +
+	"git_shared\x18\a \x01(\bR\tgitShared\x124\n" +
+	"\x16regenerable_if_ignored\x18\b \x01(\bR\x14regenerableIfIgnored\"\xb2\x01\n" +
+	"\x13UpdateLabelsRequest\x12\x1c\n" +
+	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12B\n" +
+	"\x06labels\x18\x02 \x03(\v2*.snapws.v1.UpdateLabelsRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x93\x01\n" +
 	"\x12UpdateRulesRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12*\n" +
 	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x123\n" +
 	"\n" +
-	"kept_kinds\x18\x03 \x01(\v2\x14.snapws.v1.RuleKindsR\tkeptKindsB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
+	"kept_kinds\x18\x03 \x01(\v2\x14.snapws.v1.RuleKindsR\tkeptKinds\"\xaa\x03\n" +
+	"\x1aUpdateConfigurationRequest\x12\x1c\n" +
+	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12*\n" +
+	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x12;\n" +
+	"\x0ereplaced_kinds\x18\x03 \x01(\v2\x14.snapws.v1.RuleKindsR\rreplacedKinds\x12 \n" +
+	"\tmax_bytes\x18\x04 \x01(\x03H\x00R\bmaxBytes\x88\x01\x01\x12I\n" +
+	"\x06labels\x18\x05 \x03(\v21.snapws.v1.UpdateConfigurationRequest.LabelsEntryR\x06labels\x12\x18\n" +
+	"\aprofile\x18\x06 \x01(\tR\aprofile\x125\n" +
+	"\vadded_rules\x18\a \x01(\v2\x14.snapws.v1.PathRulesR\n" +
+	"addedRules\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
+	"\n" +
+	"_max_bytesB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
 	file_rules_proto_rawDescOnce sync.Once
@@ -179,20 +390,29 @@ func file_rules_proto_rawDescGZIP() []byte {
 	return file_rules_proto_rawDescData
 }
 
-var file_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_rules_proto_goTypes = []any{
-	(*RuleKinds)(nil),          // 0: snapws.v1.RuleKinds
-	(*UpdateRulesRequest)(nil), // 1: snapws.v1.UpdateRulesRequest
-	(*PathRules)(nil),          // 2: snapws.v1.PathRules
+	(*RuleKinds)(nil),                  // 0: snapws.v1.RuleKinds
+	(*UpdateLabelsRequest)(nil),        // 1: snapws.v1.UpdateLabelsRequest
+	(*UpdateRulesRequest)(nil),         // 2: snapws.v1.UpdateRulesRequest
+	(*UpdateConfigurationRequest)(nil), // 3: snapws.v1.UpdateConfigurationRequest
+	nil,                                // 4: snapws.v1.UpdateLabelsRequest.LabelsEntry
+	nil,                                // 5: snapws.v1.UpdateConfigurationRequest.LabelsEntry
+	(*PathRules)(nil),                  // 6: snapws.v1.PathRules
 }
 var file_rules_proto_depIdxs = []int32{
-	2, // 0: snapws.v1.UpdateRulesRequest.rules:type_name -> snapws.v1.PathRules
-	0, // 1: snapws.v1.UpdateRulesRequest.kept_kinds:type_name -> snapws.v1.RuleKinds
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: snapws.v1.UpdateLabelsRequest.labels:type_name -> snapws.v1.UpdateLabelsRequest.LabelsEntry
+	6, // 1: snapws.v1.UpdateRulesRequest.rules:type_name -> snapws.v1.PathRules
+	0, // 2: snapws.v1.UpdateRulesRequest.kept_kinds:type_name -> snapws.v1.RuleKinds
+	6, // 3: snapws.v1.UpdateConfigurationRequest.rules:type_name -> snapws.v1.PathRules
+	0, // 4: snapws.v1.UpdateConfigurationRequest.replaced_kinds:type_name -> snapws.v1.RuleKinds
+	5, // 5: snapws.v1.UpdateConfigurationRequest.labels:type_name -> snapws.v1.UpdateConfigurationRequest.LabelsEntry
+	6, // 6: snapws.v1.UpdateConfigurationRequest.added_rules:type_name -> snapws.v1.PathRules
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_rules_proto_init() }
@@ -201,13 +421,14 @@ func file_rules_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_rules_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rules_proto_rawDesc), len(file_rules_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -82,6 +82,58 @@ func (WorkspaceStatus) EnumDescriptor() ([]byte, []int) {
 	return file_state_proto_rawDescGZIP(), []int{0}
 }
 
+// How long a workspace has had enough inline chunks for a pack. Since version 4.
+type InlineAge int32
+
+const (
+	InlineAge_INLINE_AGE_NONE InlineAge = 0
+	// A timer is running.
+	InlineAge_INLINE_AGE_YOUNG InlineAge = 1
+	// A compaction is due.
+	InlineAge_INLINE_AGE_OLD InlineAge = 2
+)
+
+// Enum value maps for InlineAge.
+var (
+	InlineAge_name = map[int32]string{
+		0: "INLINE_AGE_NONE",
+		1: "INLINE_AGE_YOUNG",
+		2: "INLINE_AGE_OLD",
+	}
+	InlineAge_value = map[string]int32{
+		"INLINE_AGE_NONE":  0,
+		"INLINE_AGE_YOUNG": 1,
+		"INLINE_AGE_OLD":   2,
+	}
+)
+
+func (x InlineAge) Enum() *InlineAge {
+	p := new(InlineAge)
+	*p = x
+	return p
+}
+
+func (x InlineAge) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (InlineAge) Descriptor() protoreflect.EnumDescriptor {
+	return file_state_proto_enumTypes[1].Descriptor()
+}
+
+func (InlineAge) Type() protoreflect.EnumType {
+	return &file_state_proto_enumTypes[1]
+}
+
+func (x InlineAge) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use InlineAge.Descriptor instead.
+func (InlineAge) EnumDescriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{1}
+}
+
 // How the entry that a row replaces compares with the row's.
 type ReplacedEntry int32
 
@@ -119,11 +171,11 @@ func (x ReplacedEntry) String() string {
 }
 
 func (ReplacedEntry) Descriptor() protoreflect.EnumDescriptor {
-	return file_state_proto_enumTypes[1].Descriptor()
+	return file_state_proto_enumTypes[2].Descriptor()
 }
 
 func (ReplacedEntry) Type() protoreflect.EnumType {
-	return &file_state_proto_enumTypes[1]
+	return &file_state_proto_enumTypes[2]
 }
 
 func (x ReplacedEntry) Number() protoreflect.EnumNumber {
@@ -132,7 +184,7 @@ func (x ReplacedEntry) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplacedEntry.Descriptor instead.
 func (ReplacedEntry) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{1}
+	return file_state_proto_rawDescGZIP(), []int{2}
 }
 
 type ForkPhase int32
@@ -171,11 +223,11 @@ func (x ForkPhase) String() string {
 }
 
 func (ForkPhase) Descriptor() protoreflect.EnumDescriptor {
-	return file_state_proto_enumTypes[2].Descriptor()
+	return file_state_proto_enumTypes[3].Descriptor()
 }
 
 func (ForkPhase) Type() protoreflect.EnumType {
-	return &file_state_proto_enumTypes[2]
+	return &file_state_proto_enumTypes[3]
 }
 
 func (x ForkPhase) Number() protoreflect.EnumNumber {
@@ -184,7 +236,7 @@ func (x ForkPhase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ForkPhase.Descriptor instead.
 func (ForkPhase) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{2}
+	return file_state_proto_rawDescGZIP(), []int{3}
 }
 
 type GlobalRecord struct {
@@ -206,8 +258,14 @@ type GlobalRecord struct {
 	// Since version 2. The finish_index of the last purge, and the highest one of a purge that is no longer recorded.
 	PurgeIndex       uint64 `protobuf:"varint,20,opt,name=purge_index,json=purgeIndex,proto3" json:"purge_index,omitempty"`
 	PrunedPurgeIndex uint64 `protobuf:"varint,21,opt,name=pruned_purge_index,json=prunedPurgeIndex,proto3" json:"pruned_purge_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Since version 4. The log index of the last ConfirmExecutors.
+	ExecutorsConfirmedIndex uint64 `protobuf:"varint,22,opt,name=executors_confirmed_index,json=executorsConfirmedIndex,proto3" json:"executors_confirmed_index,omitempty"`
+	// Since version 4. Some workspaces that predate it have no AncestryRecord yet.
+	IsMigratingAncestry bool `protobuf:"varint,23,opt,name=is_migrating_ancestry,json=isMigratingAncestry,proto3" json:"is_migrating_ancestry,omitempty"`
+	// Random, and drawn whenever fence_index is set. See format.GetClusterEpoch. Since version 4.
+	ClusterEpoch  []byte `protobuf:"bytes,30,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GlobalRecord) Reset() {
@@ -322,6 +380,27 @@ func (x *GlobalRecord) GetPrunedPurgeIndex() uint64 {
 		return x.PrunedPurgeIndex
 	}
 	return 0
+}
+
+func (x *GlobalRecord) GetExecutorsConfirmedIndex() uint64 {
+	if x != nil {
+		return x.ExecutorsConfirmedIndex
+	}
+	return 0
+}
+
+func (x *GlobalRecord) GetIsMigratingAncestry() bool {
+	if x != nil {
+		return x.IsMigratingAncestry
+	}
+	return false
+}
+
+func (x *GlobalRecord) GetClusterEpoch() []byte {
+	if x != nil {
+		return x.ClusterEpoch
+	}
+	return nil
 }
 
 // The flags of one storage node.
@@ -633,8 +712,21 @@ type WorkspaceRecord struct {
 	// Set with WORKSPACE_STATUS_CHECKPOINT.
 	Checkpoint *CheckpointRecord `protobuf:"bytes,60,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// For a live fork with a TTL: when it is deleted, on the log clock and as an estimate of the wall time.
-	ExpiryClock   int64 `protobuf:"varint,61,opt,name=expiry_clock,json=expiryClock,proto3" json:"expiry_clock,omitempty"`
-	ExpiresNs     int64 `protobuf:"varint,62,opt,name=expires_ns,json=expiresNs,proto3" json:"expires_ns,omitempty"`
+	ExpiryClock int64 `protobuf:"varint,61,opt,name=expiry_clock,json=expiryClock,proto3" json:"expiry_clock,omitempty"`
+	ExpiresNs   int64 `protobuf:"varint,62,opt,name=expires_ns,json=expiresNs,proto3" json:"expires_ns,omitempty"`
+	// Since version 4. The usage of its prefixes includes this record.
+	IsCounted bool `protobuf:"varint,80,opt,name=is_counted,json=isCounted,proto3" json:"is_counted,omitempty"`
+	// Since version 4. As in WorkspaceInfo.
+	CreatedNs int64 `protobuf:"varint,81,opt,name=created_ns,json=createdNs,proto3" json:"created_ns,omitempty"`
+	// Since version 4. The size of its rows with is_counted, and the metadata_bytes of its generations.
+	MetadataBytes int64 `protobuf:"varint,82,opt,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty"`
+	// Since version 4. A fork's source, and its commits to that, oldest first.
+	ForkSource *ForkSource         `protobuf:"bytes,83,opt,name=fork_source,json=forkSource,proto3" json:"fork_source,omitempty"`
+	ForkMerges []*InheritedCommits `protobuf:"bytes,84,rep,name=fork_merges,json=forkMerges,proto3" json:"fork_merges,omitempty"`
+	// Since version 4. The snapshot_index of the last full pass if that had is_settled, and otherwise 0.
+	CollectedIndex uint64 `protobuf:"varint,90,opt,name=collected_index,json=collectedIndex,proto3" json:"collected_index,omitempty"`
+	// Since version 4.
+	InlineAge     InlineAge `protobuf:"varint,91,opt,name=inline_age,json=inlineAge,proto3,enum=snapws.v1.InlineAge" json:"inline_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -893,6 +985,100 @@ func (x *WorkspaceRecord) GetExpiresNs() int64 {
 	return 0
 }
 
+func (x *WorkspaceRecord) GetIsCounted() bool {
+	if x != nil {
+		return x.IsCounted
+	}
+	return false
+}
+
+func (x *WorkspaceRecord) GetCreatedNs() int64 {
+	if x != nil {
+		return x.CreatedNs
+	}
+	return 0
+}
+
+func (x *WorkspaceRecord) GetMetadataBytes() int64 {
+	if x != nil {
+		return x.MetadataBytes
+	}
+	return 0
+}
+
+func (x *WorkspaceRecord) GetForkSource() *ForkSource {
+	if x != nil {
+		return x.ForkSource
+	}
+	return nil
+}
+
+func (x *WorkspaceRecord) GetForkMerges() []*InheritedCommits {
+	if x != nil {
+		return x.ForkMerges
+	}
+	return nil
+}
+
+func (x *WorkspaceRecord) GetCollectedIndex() uint64 {
+	if x != nil {
+		return x.CollectedIndex
+	}
+	return 0
+}
+
+func (x *WorkspaceRecord) GetInlineAge() InlineAge {
+	if x != nil {
+		return x.InlineAge
+	}
+	return InlineAge_INLINE_AGE_NONE
+}
+
+// Since version 4.
+type LabelsRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Labels        map[string]string      `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LabelsRecord) Reset() {
+	*x = LabelsRecord{}
+	mi := &file_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelsRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelsRecord) ProtoMessage() {}
+
+func (x *LabelsRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelsRecord.ProtoReflect.Descriptor instead.
+func (*LabelsRecord) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LabelsRecord) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 // What commits have added since the last compaction.
 type CompactionDebt struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -907,7 +1093,7 @@ type CompactionDebt struct {
 
 func (x *CompactionDebt) Reset() {
 	*x = CompactionDebt{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1105,7 @@ func (x *CompactionDebt) String() string {
 func (*CompactionDebt) ProtoMessage() {}
 
 func (x *CompactionDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1118,7 @@ func (x *CompactionDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionDebt.ProtoReflect.Descriptor instead.
 func (*CompactionDebt) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CompactionDebt) GetInlineCount() int64 {
@@ -983,13 +1169,17 @@ type GenerationRecord struct {
 	OriginId []byte `protobuf:"bytes,9,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	// Since version 2. The clock of the next generation, once that has expired.
 	SupersededClock *int64 `protobuf:"varint,10,opt,name=superseded_clock,json=supersededClock,proto3,oneof" json:"superseded_clock,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Since version 4. From the mount that committed the generation.
+	PublicMountId string `protobuf:"bytes,31,opt,name=public_mount_id,json=publicMountId,proto3" json:"public_mount_id,omitempty"`
+	// Since version 4. The size of this record when it was published.
+	MetadataBytes int64 `protobuf:"varint,11,opt,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GenerationRecord) Reset() {
 	*x = GenerationRecord{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1191,7 @@ func (x *GenerationRecord) String() string {
 func (*GenerationRecord) ProtoMessage() {}
 
 func (x *GenerationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1204,7 @@ func (x *GenerationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationRecord.ProtoReflect.Descriptor instead.
 func (*GenerationRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GenerationRecord) GetInfo() *GenerationInfo {
@@ -1087,6 +1277,20 @@ func (x *GenerationRecord) GetSupersededClock() int64 {
 	return 0
 }
 
+func (x *GenerationRecord) GetPublicMountId() string {
+	if x != nil {
+		return x.PublicMountId
+	}
+	return ""
+}
+
+func (x *GenerationRecord) GetMetadataBytes() int64 {
+	if x != nil {
+		return x.MetadataBytes
+	}
+	return 0
+}
+
 // One version of one path.
 type RowRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1108,13 +1312,18 @@ type RowRecord struct {
 	// Since version 3. Set if the content was written with CHANGE_ROLE_REGENERABLE. It is then the newest generation
 	// that wrote the file with another role, or 0 if none has since the path was last absent.
 	RequiredGeneration *uint64 `protobuf:"varint,14,opt,name=required_generation,json=requiredGeneration,proto3,oneof" json:"required_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Since version 4. The row puts a directory where the head had none. Its later rows name that generation, which is 0 if it is unknown.
+	IsDirectoryCreation bool   `protobuf:"varint,15,opt,name=is_directory_creation,json=isDirectoryCreation,proto3" json:"is_directory_creation,omitempty"`
+	CreatedGeneration   uint64 `protobuf:"varint,16,opt,name=created_generation,json=createdGeneration,proto3" json:"created_generation,omitempty"`
+	// Since version 4. WorkspaceRecord.metadata_bytes includes the size of this key and value.
+	IsCounted     bool `protobuf:"varint,17,opt,name=is_counted,json=isCounted,proto3" json:"is_counted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RowRecord) Reset() {
 	*x = RowRecord{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1335,7 @@ func (x *RowRecord) String() string {
 func (*RowRecord) ProtoMessage() {}
 
 func (x *RowRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1348,7 @@ func (x *RowRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowRecord.ProtoReflect.Descriptor instead.
 func (*RowRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RowRecord) GetEntry() *Entry {
@@ -1205,6 +1414,27 @@ func (x *RowRecord) GetRequiredGeneration() uint64 {
 	return 0
 }
 
+func (x *RowRecord) GetIsDirectoryCreation() bool {
+	if x != nil {
+		return x.IsDirectoryCreation
+	}
+	return false
+}
+
+func (x *RowRecord) GetCreatedGeneration() uint64 {
+	if x != nil {
+		return x.CreatedGeneration
+	}
+	return 0
+}
+
+func (x *RowRecord) GetIsCounted() bool {
+	if x != nil {
+		return x.IsCounted
+	}
+	return false
+}
+
 // The descendants of one directory.
 type SummaryRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1229,7 +1459,7 @@ type SummaryRecord struct {
 
 func (x *SummaryRecord) Reset() {
 	*x = SummaryRecord{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1471,7 @@ func (x *SummaryRecord) String() string {
 func (*SummaryRecord) ProtoMessage() {}
 
 func (x *SummaryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1484,7 @@ func (x *SummaryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryRecord.ProtoReflect.Descriptor instead.
 func (*SummaryRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SummaryRecord) GetChildCount() int64 {
@@ -1339,7 +1569,7 @@ type InheritedChildren struct {
 
 func (x *InheritedChildren) Reset() {
 	*x = InheritedChildren{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1581,7 @@ func (x *InheritedChildren) String() string {
 func (*InheritedChildren) ProtoMessage() {}
 
 func (x *InheritedChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1594,7 @@ func (x *InheritedChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritedChildren.ProtoReflect.Descriptor instead.
 func (*InheritedChildren) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InheritedChildren) GetCount() int64 {
@@ -1394,7 +1624,7 @@ type PublicationRecord struct {
 
 func (x *PublicationRecord) Reset() {
 	*x = PublicationRecord{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1636,7 @@ func (x *PublicationRecord) String() string {
 func (*PublicationRecord) ProtoMessage() {}
 
 func (x *PublicationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1649,7 @@ func (x *PublicationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationRecord.ProtoReflect.Descriptor instead.
 func (*PublicationRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PublicationRecord) GetGeneration() uint64 {
@@ -1458,13 +1688,19 @@ type DeltaProgress struct {
 	HasRegenerableRows bool   `protobuf:"varint,12,opt,name=has_regenerable_rows,json=hasRegenerableRows,proto3" json:"has_regenerable_rows,omitempty"`
 	HasOutputRows      bool   `protobuf:"varint,13,opt,name=has_output_rows,json=hasOutputRows,proto3" json:"has_output_rows,omitempty"`
 	NewestOutputNs     *int64 `protobuf:"zigzag64,14,opt,name=newest_output_ns,json=newestOutputNs,proto3,oneof" json:"newest_output_ns,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Since version 4. What the batches have added to the workspace's stored_bytes.
+	StoredBytes int64 `protobuf:"varint,42,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// Since version 4. What they have added to its metadata_bytes.
+	MetadataBytes int64 `protobuf:"varint,43,opt,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty"`
+	// Since version 4. The part of metadata_bytes that records deletions.
+	TombstoneBytes int64 `protobuf:"varint,44,opt,name=tombstone_bytes,json=tombstoneBytes,proto3" json:"tombstone_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeltaProgress) Reset() {
 	*x = DeltaProgress{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1712,7 @@ func (x *DeltaProgress) String() string {
 func (*DeltaProgress) ProtoMessage() {}
 
 func (x *DeltaProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1725,7 @@ func (x *DeltaProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeltaProgress.ProtoReflect.Descriptor instead.
 func (*DeltaProgress) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeltaProgress) GetTotals() *Totals {
@@ -1548,6 +1784,27 @@ func (x *DeltaProgress) GetNewestOutputNs() int64 {
 	return 0
 }
 
+func (x *DeltaProgress) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *DeltaProgress) GetMetadataBytes() int64 {
+	if x != nil {
+		return x.MetadataBytes
+	}
+	return 0
+}
+
+func (x *DeltaProgress) GetTombstoneBytes() int64 {
+	if x != nil {
+		return x.TombstoneBytes
+	}
+	return 0
+}
+
 type StageRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1575,7 +1832,7 @@ type StageRecord struct {
 
 func (x *StageRecord) Reset() {
 	*x = StageRecord{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1844,7 @@ func (x *StageRecord) String() string {
 func (*StageRecord) ProtoMessage() {}
 
 func (x *StageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1857,7 @@ func (x *StageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRecord.ProtoReflect.Descriptor instead.
 func (*StageRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StageRecord) GetId() []byte {
@@ -1725,7 +1982,7 @@ type ForkProgress struct {
 
 func (x *ForkProgress) Reset() {
 	*x = ForkProgress{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1994,7 @@ func (x *ForkProgress) String() string {
 func (*ForkProgress) ProtoMessage() {}
 
 func (x *ForkProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +2007,7 @@ func (x *ForkProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkProgress.ProtoReflect.Descriptor instead.
 func (*ForkProgress) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForkProgress) GetSourceId() []byte {
@@ -1810,14 +2067,18 @@ type MountRecord struct {
 	// Since version 2. From the checkpoint that the mount resumes.
 	Inherited []*InheritedCommits `protobuf:"bytes,15,rep,name=inherited,proto3" json:"inherited,omitempty"`
 	// Since version 2, after a rebase. The first of the mounts that this one replaces, and then those whose commits that one inherited.
-	OriginIds     [][]byte `protobuf:"bytes,16,rep,name=origin_ids,json=originIds,proto3" json:"origin_ids,omitempty"`
+	OriginIds [][]byte `protobuf:"bytes,16,rep,name=origin_ids,json=originIds,proto3" json:"origin_ids,omitempty"`
+	// Since version 4. From PinRebasedGenerations.
+	RebasedGenerations []uint64 `protobuf:"varint,30,rep,packed,name=rebased_generations,json=rebasedGenerations,proto3" json:"rebased_generations,omitempty"`
+	// Since version 4. From OpenMount.
+	PublicMountId string `protobuf:"bytes,31,opt,name=public_mount_id,json=publicMountId,proto3" json:"public_mount_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MountRecord) Reset() {
 	*x = MountRecord{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +2090,7 @@ func (x *MountRecord) String() string {
 func (*MountRecord) ProtoMessage() {}
 
 func (x *MountRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +2103,7 @@ func (x *MountRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountRecord.ProtoReflect.Descriptor instead.
 func (*MountRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MountRecord) GetId() []byte {
@@ -1922,6 +2183,20 @@ func (x *MountRecord) GetOriginIds() [][]byte {
 	return nil
 }
 
+func (x *MountRecord) GetRebasedGenerations() []uint64 {
+	if x != nil {
+		return x.RebasedGenerations
+	}
+	return nil
+}
+
+func (x *MountRecord) GetPublicMountId() string {
+	if x != nil {
+		return x.PublicMountId
+	}
+	return ""
+}
+
 type SessionRecord struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	RenewedClock int64                  `protobuf:"varint,1,opt,name=renewed_clock,json=renewedClock,proto3" json:"renewed_clock,omitempty"`
@@ -1939,7 +2214,7 @@ type SessionRecord struct {
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2226,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2239,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SessionRecord) GetRenewedClock() int64 {
@@ -2013,7 +2288,7 @@ type AcknowledgementRecord struct {
 
 func (x *AcknowledgementRecord) Reset() {
 	*x = AcknowledgementRecord{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2300,7 @@ func (x *AcknowledgementRecord) String() string {
 func (*AcknowledgementRecord) ProtoMessage() {}
 
 func (x *AcknowledgementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2313,7 @@ func (x *AcknowledgementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgementRecord.ProtoReflect.Descriptor instead.
 func (*AcknowledgementRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcknowledgementRecord) GetObservedIndex() uint64 {
@@ -2060,14 +2335,16 @@ type ResultRecord struct {
 	// A hash of the operation, which binds the request ID to its content.
 	OperationHash []byte `protobuf:"bytes,1,opt,name=operation_hash,json=operationHash,proto3" json:"operation_hash,omitempty"`
 	// A Result.
-	Result        []byte `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Result []byte `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	// Since version 4. The result is that of a commit, without the workspace and what the generation's record has.
+	IsAbridged    bool `protobuf:"varint,3,opt,name=is_abridged,json=isAbridged,proto3" json:"is_abridged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResultRecord) Reset() {
 	*x = ResultRecord{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2356,7 @@ func (x *ResultRecord) String() string {
 func (*ResultRecord) ProtoMessage() {}
 
 func (x *ResultRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2369,7 @@ func (x *ResultRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultRecord.ProtoReflect.Descriptor instead.
 func (*ResultRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResultRecord) GetOperationHash() []byte {
@@ -2109,6 +2386,13 @@ func (x *ResultRecord) GetResult() []byte {
 	return nil
 }
 
+func (x *ResultRecord) GetIsAbridged() bool {
+	if x != nil {
+		return x.IsAbridged
+	}
+	return false
+}
+
 type PackRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pack  *Pack                  `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
@@ -2120,7 +2404,7 @@ type PackRecord struct {
 
 func (x *PackRecord) Reset() {
 	*x = PackRecord{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2416,7 @@ func (x *PackRecord) String() string {
 func (*PackRecord) ProtoMessage() {}
 
 func (x *PackRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2429,7 @@ func (x *PackRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackRecord.ProtoReflect.Descriptor instead.
 func (*PackRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PackRecord) GetPack() *Pack {
@@ -2179,7 +2463,7 @@ type Omissions struct {
 
 func (x *Omissions) Reset() {
 	*x = Omissions{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2475,7 @@ func (x *Omissions) String() string {
 func (*Omissions) ProtoMessage() {}
 
 func (x *Omissions) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2488,7 @@ func (x *Omissions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omissions.ProtoReflect.Descriptor instead.
 func (*Omissions) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Omissions) GetOmitsRegenerable() bool {
@@ -2249,7 +2533,7 @@ type OutputMark struct {
 
 func (x *OutputMark) Reset() {
 	*x = OutputMark{}
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2545,7 @@ func (x *OutputMark) String() string {
 func (*OutputMark) ProtoMessage() {}
 
 func (x *OutputMark) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2558,7 @@ func (x *OutputMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputMark.ProtoReflect.Descriptor instead.
 func (*OutputMark) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21}
+	return file_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OutputMark) GetGeneration() uint64 {
@@ -2309,7 +2593,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\"\xcc\x03\n" +
+	"\vstate.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\"\xe1\x04\n" +
 	"\fGlobalRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -2326,7 +2610,10 @@ const file_state_proto_rawDesc = "" +
 	"fenceIndex\x12\x1f\n" +
 	"\vpurge_index\x18\x14 \x01(\x04R\n" +
 	"purgeIndex\x12,\n" +
-	"\x12pruned_purge_index\x18\x15 \x01(\x04R\x10prunedPurgeIndex\"r\n" +
+	"\x12pruned_purge_index\x18\x15 \x01(\x04R\x10prunedPurgeIndex\x12:\n" +
+	"\x19executors_confirmed_index\x18\x16 \x01(\x04R\x17executorsConfirmedIndex\x122\n" +
+	"\x15is_migrating_ancestry\x18\x17 \x01(\bR\x13isMigratingAncestry\x12#\n" +
+	"\rcluster_epoch\x18\x1e \x01(\fR\fclusterEpoch\"r\n" +
 	"\x0eMemberSettings\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12!\n" +
 	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x12 \n" +
@@ -2348,8 +2635,7 @@ const file_state_proto_rawDesc = "" +
 	"\trow_count\x18\x03 \x01(\x03R\browCount\"8\n" +
 	"\x0eStageReference\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xbf\n" +
-	"\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xf8\f\n" +
 	"\x0fWorkspaceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -2387,15 +2673,32 @@ const file_state_proto_rawDesc = "" +
 	"checkpoint\x12!\n" +
 	"\fexpiry_clock\x18= \x01(\x03R\vexpiryClock\x12\x1d\n" +
 	"\n" +
-	"expires_ns\x18> \x01(\x03R\texpiresNsB\x10\n" +
+	"expires_ns\x18> \x01(\x03R\texpiresNs\x12\x1d\n" +
+	"\n" +
+	"is_counted\x18P \x01(\bR\tisCounted\x12\x1d\n" +
+	"\n" +
+	"created_ns\x18Q \x01(\x03R\tcreatedNs\x12%\n" +
+	"\x0emetadata_bytes\x18R \x01(\x03R\rmetadataBytes\x126\n" +
+	"\vfork_source\x18S \x01(\v2\x15.snapws.v1.ForkSourceR\n" +
+	"forkSource\x12<\n" +
+	"\vfork_merges\x18T \x03(\v2\x1b.snapws.v1.InheritedCommitsR\n" +
+	"forkMerges\x12'\n" +
+	"\x0fcollected_index\x18Z \x01(\x04R\x0ecollectedIndex\x123\n" +
+	"\n" +
+	"inline_age\x18[ \x01(\x0e2\x14.snapws.v1.InlineAgeR\tinlineAgeB\x10\n" +
 	"\x0e_garbage_clockB\x0f\n" +
-	"\r_queued_clock\"\xa5\x01\n" +
+	"\r_queued_clock\"\x86\x01\n" +
+	"\fLabelsRecord\x12;\n" +
+	"\x06labels\x18\x01 \x03(\v2#.snapws.v1.LabelsRecord.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa5\x01\n" +
 	"\x0eCompactionDebt\x12!\n" +
 	"\finline_count\x18\x01 \x01(\x03R\vinlineCount\x12!\n" +
 	"\finline_bytes\x18\x02 \x01(\x03R\vinlineBytes\x12\x1d\n" +
 	"\n" +
 	"pack_count\x18\x03 \x01(\x03R\tpackCount\x12.\n" +
-	"\x13aborted_stage_count\x18\x04 \x01(\x03R\x11abortedStageCount\"\xf9\x02\n" +
+	"\x13aborted_stage_count\x18\x04 \x01(\x03R\x11abortedStageCount\"\xc8\x03\n" +
 	"\x10GenerationRecord\x12-\n" +
 	"\x04info\x18\x01 \x01(\v2\x19.snapws.v1.GenerationInfoR\x04info\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x19\n" +
@@ -2407,8 +2710,10 @@ const file_state_proto_rawDesc = "" +
 	"\tkeyed_sum\x18\b \x01(\fR\bkeyedSum\x12\x1b\n" +
 	"\torigin_id\x18\t \x01(\fR\boriginId\x12.\n" +
 	"\x10superseded_clock\x18\n" +
-	" \x01(\x03H\x00R\x0fsupersededClock\x88\x01\x01B\x13\n" +
-	"\x11_superseded_clock\"\x93\x03\n" +
+	" \x01(\x03H\x00R\x0fsupersededClock\x88\x01\x01\x12&\n" +
+	"\x0fpublic_mount_id\x18\x1f \x01(\tR\rpublicMountId\x12%\n" +
+	"\x0emetadata_bytes\x18\v \x01(\x03R\rmetadataBytesB\x13\n" +
+	"\x11_superseded_clock\"\x95\x04\n" +
 	"\tRowRecord\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12)\n" +
@@ -2420,7 +2725,11 @@ const file_state_proto_rawDesc = "" +
 	"timeWriter\x12,\n" +
 	"\x12is_merged_creation\x18\f \x01(\bR\x10isMergedCreation\x124\n" +
 	"\breplaced\x18\r \x01(\x0e2\x18.snapws.v1.ReplacedEntryR\breplaced\x124\n" +
-	"\x13required_generation\x18\x0e \x01(\x04H\x00R\x12requiredGeneration\x88\x01\x01B\x16\n" +
+	"\x13required_generation\x18\x0e \x01(\x04H\x00R\x12requiredGeneration\x88\x01\x01\x122\n" +
+	"\x15is_directory_creation\x18\x0f \x01(\bR\x13isDirectoryCreation\x12-\n" +
+	"\x12created_generation\x18\x10 \x01(\x04R\x11createdGeneration\x12\x1d\n" +
+	"\n" +
+	"is_counted\x18\x11 \x01(\bR\tisCountedB\x16\n" +
 	"\x14_required_generation\"\xc1\x03\n" +
 	"\rSummaryRecord\x12\x1f\n" +
 	"\vchild_count\x18\x01 \x01(\x03R\n" +
@@ -2445,7 +2754,7 @@ const file_state_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x129\n" +
-	"\tinherited\x18\x03 \x03(\v2\x1b.snapws.v1.InheritedCommitsR\tinherited\"\xa2\x03\n" +
+	"\tinherited\x18\x03 \x03(\v2\x1b.snapws.v1.InheritedCommitsR\tinherited\"\x95\x04\n" +
 	"\rDeltaProgress\x12)\n" +
 	"\x06totals\x18\x01 \x01(\v2\x11.snapws.v1.TotalsR\x06totals\x121\n" +
 	"\tconflicts\x18\x02 \x03(\v2\x13.snapws.v1.ConflictR\tconflicts\x12/\n" +
@@ -2455,7 +2764,10 @@ const file_state_proto_rawDesc = "" +
 	"\x14has_optional_changes\x18\v \x01(\bR\x12hasOptionalChanges\x120\n" +
 	"\x14has_regenerable_rows\x18\f \x01(\bR\x12hasRegenerableRows\x12&\n" +
 	"\x0fhas_output_rows\x18\r \x01(\bR\rhasOutputRows\x12-\n" +
-	"\x10newest_output_ns\x18\x0e \x01(\x12H\x00R\x0enewestOutputNs\x88\x01\x01B\x13\n" +
+	"\x10newest_output_ns\x18\x0e \x01(\x12H\x00R\x0enewestOutputNs\x88\x01\x01\x12!\n" +
+	"\fstored_bytes\x18* \x01(\x03R\vstoredBytes\x12%\n" +
+	"\x0emetadata_bytes\x18+ \x01(\x03R\rmetadataBytes\x12'\n" +
+	"\x0ftombstone_bytes\x18, \x01(\x03R\x0etombstoneBytesB\x13\n" +
 	"\x11_newest_output_ns\"\x9c\x04\n" +
 	"\vStageRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
@@ -2485,7 +2797,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12)\n" +
 	"\x10compaction_epoch\x18\x05 \x01(\x04R\x0fcompactionEpoch\x12\x1f\n" +
 	"\vlayer_index\x18\x06 \x01(\rR\n" +
-	"layerIndex\"\xd6\x03\n" +
+	"layerIndex\"\xaf\x04\n" +
 	"\vMountRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x18\n" +
@@ -2500,7 +2812,9 @@ const file_state_proto_rawDesc = "" +
 	"\x0flast_generation\x18\t \x01(\x04R\x0elastGeneration\x129\n" +
 	"\tinherited\x18\x0f \x03(\v2\x1b.snapws.v1.InheritedCommitsR\tinherited\x12\x1d\n" +
 	"\n" +
-	"origin_ids\x18\x10 \x03(\fR\toriginIds\x1a9\n" +
+	"origin_ids\x18\x10 \x03(\fR\toriginIds\x12/\n" +
+	"\x13rebased_generations\x18\x1e \x03(\x04R\x12rebasedGenerations\x12&\n" +
+	"\x0fpublic_mount_id\x18\x1f \x01(\tR\rpublicMountId\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd8\x01\n" +
@@ -2513,10 +2827,12 @@ const file_state_proto_rawDesc = "" +
 	"\x0freported_ttl_ns\x18\x05 \x01(\x03R\rreportedTtlNs\"e\n" +
 	"\x15AcknowledgementRecord\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12%\n" +
-	"\x0eunresolved_ids\x18\x02 \x03(\fR\runresolvedIds\"M\n" +
+	"\x0eunresolved_ids\x18\x02 \x03(\fR\runresolvedIds\"n\n" +
 	"\fResultRecord\x12%\n" +
 	"\x0eoperation_hash\x18\x01 \x01(\fR\roperationHash\x12\x16\n" +
-	"\x06result\x18\x02 \x01(\fR\x06result\"Z\n" +
+	"\x06result\x18\x02 \x01(\fR\x06result\x12\x1f\n" +
+	"\vis_abridged\x18\x03 \x01(\bR\n" +
+	"isAbridged\"Z\n" +
 	"\n" +
 	"PackRecord\x12#\n" +
 	"\x04pack\x18\x01 \x01(\v2\x0f.snapws.v1.PackR\x04pack\x12'\n" +
@@ -2543,7 +2859,11 @@ const file_state_proto_rawDesc = "" +
 	"\x18WORKSPACE_STATUS_DELETED\x10\x02\x12\x1c\n" +
 	"\x18WORKSPACE_STATUS_PURGING\x10\x03\x12\x1b\n" +
 	"\x17WORKSPACE_STATUS_HIDDEN\x10\x04\x12\x1f\n" +
-	"\x1bWORKSPACE_STATUS_CHECKPOINT\x10\b*\x85\x01\n" +
+	"\x1bWORKSPACE_STATUS_CHECKPOINT\x10\b*J\n" +
+	"\tInlineAge\x12\x13\n" +
+	"\x0fINLINE_AGE_NONE\x10\x00\x12\x14\n" +
+	"\x10INLINE_AGE_YOUNG\x10\x01\x12\x12\n" +
+	"\x0eINLINE_AGE_OLD\x10\x02*\x85\x01\n" +
 	"\rReplacedEntry\x12 \n" +
 	"\x1cREPLACED_ENTRY_OTHER_CONTENT\x10\x00\x12\x19\n" +
 	"\x15REPLACED_ENTRY_ABSENT\x10\x01\x12\x1d\n" +
@@ -2567,77 +2887,85 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_state_proto_goTypes = []any{
 	(WorkspaceStatus)(0),          // 0: snapws.v1.WorkspaceStatus
-	(ReplacedEntry)(0),            // 1: snapws.v1.ReplacedEntry
-	(ForkPhase)(0),                // 2: snapws.v1.ForkPhase
-	(*GlobalRecord)(nil),          // 3: snapws.v1.GlobalRecord
-	(*MemberSettings)(nil),        // 4: snapws.v1.MemberSettings
-	(*Totals)(nil),                // 5: snapws.v1.Totals
-	(*BaseReference)(nil),         // 6: snapws.v1.BaseReference
-	(*StageReference)(nil),        // 7: snapws.v1.StageReference
-	(*WorkspaceRecord)(nil),       // 8: snapws.v1.WorkspaceRecord
-	(*CompactionDebt)(nil),        // 9: snapws.v1.CompactionDebt
-	(*GenerationRecord)(nil),      // 10: snapws.v1.GenerationRecord
-	(*RowRecord)(nil),             // 11: snapws.v1.RowRecord
-	(*SummaryRecord)(nil),         // 12: snapws.v1.SummaryRecord
-	(*InheritedChildren)(nil),     // 13: snapws.v1.InheritedChildren
-	(*PublicationRecord)(nil),     // 14: snapws.v1.PublicationRecord
-	(*DeltaProgress)(nil),         // 15: snapws.v1.DeltaProgress
-	(*StageRecord)(nil),           // 16: snapws.v1.StageRecord
-	(*ForkProgress)(nil),          // 17: snapws.v1.ForkProgress
-	(*MountRecord)(nil),           // 18: snapws.v1.MountRecord
-	(*SessionRecord)(nil),         // 19: snapws.v1.SessionRecord
-	(*AcknowledgementRecord)(nil), // 20: snapws.v1.AcknowledgementRecord
-	(*ResultRecord)(nil),          // 21: snapws.v1.ResultRecord
-	(*PackRecord)(nil),            // 22: snapws.v1.PackRecord
-	(*Omissions)(nil),             // 23: snapws.v1.Omissions
-	(*OutputMark)(nil),            // 24: snapws.v1.OutputMark
-	nil,                           // 25: snapws.v1.MountRecord.LabelsEntry
-	(*PathRules)(nil),             // 26: snapws.v1.PathRules
-	(*CheckpointRecord)(nil),      // 27: snapws.v1.CheckpointRecord
-	(*GenerationInfo)(nil),        // 28: snapws.v1.GenerationInfo
-	(*Entry)(nil),                 // 29: snapws.v1.Entry
-	(*InheritedCommits)(nil),      // 30: snapws.v1.InheritedCommits
-	(*Conflict)(nil),              // 31: snapws.v1.Conflict
-	(*ErasureProgress)(nil),       // 32: snapws.v1.ErasureProgress
-	(*Pack)(nil),                  // 33: snapws.v1.Pack
+	(InlineAge)(0),                // 1: snapws.v1.InlineAge
+	(ReplacedEntry)(0),            // 2: snapws.v1.ReplacedEntry
+	(ForkPhase)(0),                // 3: snapws.v1.ForkPhase
+	(*GlobalRecord)(nil),          // 4: snapws.v1.GlobalRecord
+	(*MemberSettings)(nil),        // 5: snapws.v1.MemberSettings
+	(*Totals)(nil),                // 6: snapws.v1.Totals
+	(*BaseReference)(nil),         // 7: snapws.v1.BaseReference
+	(*StageReference)(nil),        // 8: snapws.v1.StageReference
+	(*WorkspaceRecord)(nil),       // 9: snapws.v1.WorkspaceRecord
+	(*LabelsRecord)(nil),          // 10: snapws.v1.LabelsRecord
+	(*CompactionDebt)(nil),        // 11: snapws.v1.CompactionDebt
+	(*GenerationRecord)(nil),      // 12: snapws.v1.GenerationRecord
+	(*RowRecord)(nil),             // 13: snapws.v1.RowRecord
+	(*SummaryRecord)(nil),         // 14: snapws.v1.SummaryRecord
+	(*InheritedChildren)(nil),     // 15: snapws.v1.InheritedChildren
+	(*PublicationRecord)(nil),     // 16: snapws.v1.PublicationRecord
+	(*DeltaProgress)(nil),         // 17: snapws.v1.DeltaProgress
+	(*StageRecord)(nil),           // 18: snapws.v1.StageRecord
+	(*ForkProgress)(nil),          // 19: snapws.v1.ForkProgress
+	(*MountRecord)(nil),           // 20: snapws.v1.MountRecord
+	(*SessionRecord)(nil),         // 21: snapws.v1.SessionRecord
+	(*AcknowledgementRecord)(nil), // 22: snapws.v1.AcknowledgementRecord
+	(*ResultRecord)(nil),          // 23: snapws.v1.ResultRecord
+	(*PackRecord)(nil),            // 24: snapws.v1.PackRecord
+	(*Omissions)(nil),             // 25: snapws.v1.Omissions
+	(*OutputMark)(nil),            // 26: snapws.v1.OutputMark
+	nil,                           // 27: snapws.v1.LabelsRecord.LabelsEntry
+	nil,                           // 28: snapws.v1.MountRecord.LabelsEntry
+	(*PathRules)(nil),             // 29: snapws.v1.PathRules
+	(*CheckpointRecord)(nil),      // 30: snapws.v1.CheckpointRecord
+	(*ForkSource)(nil),            // 31: snapws.v1.ForkSource
+	(*InheritedCommits)(nil),      // 32: snapws.v1.InheritedCommits
+	(*GenerationInfo)(nil),        // 33: snapws.v1.GenerationInfo
+	(*Entry)(nil),                 // 34: snapws.v1.Entry
+	(*Conflict)(nil),              // 35: snapws.v1.Conflict
+	(*ErasureProgress)(nil),       // 36: snapws.v1.ErasureProgress
+	(*Pack)(nil),                  // 37: snapws.v1.Pack
 }
 var file_state_proto_depIdxs = []int32{
-	4,  // 0: snapws.v1.GlobalRecord.member_settings:type_name -> snapws.v1.MemberSettings
+	5,  // 0: snapws.v1.GlobalRecord.member_settings:type_name -> snapws.v1.MemberSettings
 	0,  // 1: snapws.v1.WorkspaceRecord.status:type_name -> snapws.v1.WorkspaceStatus
-	5,  // 2: snapws.v1.WorkspaceRecord.totals:type_name -> snapws.v1.Totals
-	26, // 3: snapws.v1.WorkspaceRecord.rules:type_name -> snapws.v1.PathRules
-	7,  // 4: snapws.v1.WorkspaceRecord.stages:type_name -> snapws.v1.StageReference
-	7,  // 5: snapws.v1.WorkspaceRecord.publish_queue:type_name -> snapws.v1.StageReference
-	9,  // 6: snapws.v1.WorkspaceRecord.debt:type_name -> snapws.v1.CompactionDebt
-	24, // 7: snapws.v1.WorkspaceRecord.output_marks:type_name -> snapws.v1.OutputMark
-	6,  // 8: snapws.v1.WorkspaceRecord.bases:type_name -> snapws.v1.BaseReference
-	6,  // 9: snapws.v1.WorkspaceRecord.copied_layers:type_name -> snapws.v1.BaseReference
-	27, // 10: snapws.v1.WorkspaceRecord.checkpoint:type_name -> snapws.v1.CheckpointRecord
-	28, // 11: snapws.v1.GenerationRecord.info:type_name -> snapws.v1.GenerationInfo
-	29, // 12: snapws.v1.RowRecord.entry:type_name -> snapws.v1.Entry
-	1,  // 13: snapws.v1.RowRecord.replaced:type_name -> snapws.v1.ReplacedEntry
-	13, // 14: snapws.v1.SummaryRecord.inherited_children:type_name -> snapws.v1.InheritedChildren
-	30, // 15: snapws.v1.PublicationRecord.inherited:type_name -> snapws.v1.InheritedCommits
-	5,  // 16: snapws.v1.DeltaProgress.totals:type_name -> snapws.v1.Totals
-	31, // 17: snapws.v1.DeltaProgress.conflicts:type_name -> snapws.v1.Conflict
-	23, // 18: snapws.v1.DeltaProgress.omissions:type_name -> snapws.v1.Omissions
-	15, // 19: snapws.v1.StageRecord.progress:type_name -> snapws.v1.DeltaProgress
-	17, // 20: snapws.v1.StageRecord.fork:type_name -> snapws.v1.ForkProgress
-	17, // 21: snapws.v1.StageRecord.parent:type_name -> snapws.v1.ForkProgress
-	2,  // 22: snapws.v1.ForkProgress.phase:type_name -> snapws.v1.ForkPhase
-	25, // 23: snapws.v1.MountRecord.labels:type_name -> snapws.v1.MountRecord.LabelsEntry
-	30, // 24: snapws.v1.MountRecord.inherited:type_name -> snapws.v1.InheritedCommits
-	32, // 25: snapws.v1.SessionRecord.erasure:type_name -> snapws.v1.ErasureProgress
-	33, // 26: snapws.v1.PackRecord.pack:type_name -> snapws.v1.Pack
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	6,  // 2: snapws.v1.WorkspaceRecord.totals:type_name -> snapws.v1.Totals
+	29, // 3: snapws.v1.WorkspaceRecord.rules:type_name -> snapws.v1.PathRules
+	8,  // 4: snapws.v1.WorkspaceRecord.stages:type_name -> snapws.v1.StageReference
+	8,  // 5: snapws.v1.WorkspaceRecord.publish_queue:type_name -> snapws.v1.StageReference
+	11, // 6: snapws.v1.WorkspaceRecord.debt:type_name -> snapws.v1.CompactionDebt
+	26, // 7: snapws.v1.WorkspaceRecord.output_marks:type_name -> snapws.v1.OutputMark
+	7,  // 8: snapws.v1.WorkspaceRecord.bases:type_name -> snapws.v1.BaseReference
+	7,  // 9: snapws.v1.WorkspaceRecord.copied_layers:type_name -> snapws.v1.BaseReference
+	30, // 10: snapws.v1.WorkspaceRecord.checkpoint:type_name -> snapws.v1.CheckpointRecord
+	31, // 11: snapws.v1.WorkspaceRecord.fork_source:type_name -> snapws.v1.ForkSource
+	32, // 12: snapws.v1.WorkspaceRecord.fork_merges:type_name -> snapws.v1.InheritedCommits
+	1,  // 13: snapws.v1.WorkspaceRecord.inline_age:type_name -> snapws.v1.InlineAge
+	27, // 14: snapws.v1.LabelsRecord.labels:type_name -> snapws.v1.LabelsRecord.LabelsEntry
+	33, // 15: snapws.v1.GenerationRecord.info:type_name -> snapws.v1.GenerationInfo
+	34, // 16: snapws.v1.RowRecord.entry:type_name -> snapws.v1.Entry
+	2,  // 17: snapws.v1.RowRecord.replaced:type_name -> snapws.v1.ReplacedEntry
+	15, // 18: snapws.v1.SummaryRecord.inherited_children:type_name -> snapws.v1.InheritedChildren
+	32, // 19: snapws.v1.PublicationRecord.inherited:type_name -> snapws.v1.InheritedCommits
+	6,  // 20: snapws.v1.DeltaProgress.totals:type_name -> snapws.v1.Totals
+	35, // 21: snapws.v1.DeltaProgress.conflicts:type_name -> snapws.v1.Conflict
+	25, // 22: snapws.v1.DeltaProgress.omissions:type_name -> snapws.v1.Omissions
+	17, // 23: snapws.v1.StageRecord.progress:type_name -> snapws.v1.DeltaProgress
+	19, // 24: snapws.v1.StageRecord.fork:type_name -> snapws.v1.ForkProgress
+	19, // 25: snapws.v1.StageRecord.parent:type_name -> snapws.v1.ForkProgress
+	3,  // 26: snapws.v1.ForkProgress.phase:type_name -> snapws.v1.ForkPhase
+	28, // 27: snapws.v1.MountRecord.labels:type_name -> snapws.v1.MountRecord.LabelsEntry
+	32, // 28: snapws.v1.MountRecord.inherited:type_name -> snapws.v1.InheritedCommits
+	36, // 29: snapws.v1.SessionRecord.erasure:type_name -> snapws.v1.ErasureProgress
+	37, // 30: snapws.v1.PackRecord.pack:type_name -> snapws.v1.Pack
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2650,16 +2978,16 @@ func file_state_proto_init() {
 	file_common_proto_init()
 	file_purge_proto_init()
 	file_state_proto_msgTypes[5].OneofWrappers = []any{}
-	file_state_proto_msgTypes[7].OneofWrappers = []any{}
 	file_state_proto_msgTypes[8].OneofWrappers = []any{}
-	file_state_proto_msgTypes[12].OneofWrappers = []any{}
+	file_state_proto_msgTypes[9].OneofWrappers = []any{}
+	file_state_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   23,
+			NumEnums:      4,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,6 +30,9 @@ const (
 	ReservationKind_RESERVATION_KIND_RERUN ReservationKind = 1
 	// It also holds back staged commits.
 	ReservationKind_RESERVATION_KIND_RESTORE ReservationKind = 2
+	// A merge of a few small files. The leader revokes it if its executor is far slower than the others. If another writer then
+	// changes a path first, the commit's recorded result is busy, and the sender merges again. An older leader takes it for any merge.
+	ReservationKind_RESERVATION_KIND_SHORT_MERGE ReservationKind = 3
 )
 
 // Enum value maps for ReservationKind.
@@ -38,11 +41,13 @@ var (
 		0: "RESERVATION_KIND_UNSPECIFIED",
 		1: "RESERVATION_KIND_RERUN",
 		2: "RESERVATION_KIND_RESTORE",
+		3: "RESERVATION_KIND_SHORT_MERGE",
 	}
 	ReservationKind_value = map[string]int32{
 		"RESERVATION_KIND_UNSPECIFIED": 0,
 		"RESERVATION_KIND_RERUN":       1,
 		"RESERVATION_KIND_RESTORE":     2,
+		"RESERVATION_KIND_SHORT_MERGE": 3,
 	}
 )
 
@@ -334,6 +339,7 @@ type ReserveRequest struct {
 	// The reservation also covers each present or later match of these. Only path and glob count.
 	Globs []*Precondition `protobuf:"bytes,6,rep,name=globs,proto3" json:"globs,omitempty"`
 	// Since version 3. A leader has granted this reservation, so a new one lets it pass the requests that it holds back.
+	// The response may then be empty.
 	IsRenewal     bool `protobuf:"varint,7,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -658,6 +664,165 @@ func (x *ReadHeadResponse) GetCatchUp() *ManifestPage {
 	return nil
 }
 
+type ReadHeadTotalsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,024.
+	WorkspaceIds  [][]byte `protobuf:"bytes,1,rep,name=workspace_ids,json=workspaceIds,proto3" json:"workspace_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadHeadTotalsRequest) Reset() {
+	*x = ReadHeadTotalsRequest{}
+	mi := &file_storage_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadHeadTotalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadHeadTotalsRequest) ProtoMessage() {}
+
+func (x *ReadHeadTotalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadHeadTotalsRequest.ProtoReflect.Descriptor instead.
+func (*ReadHeadTotalsRequest) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReadHeadTotalsRequest) GetWorkspaceIds() [][]byte {
+	if x != nil {
+		return x.WorkspaceIds
+	}
+	return nil
+}
+
+type ReadHeadTotalsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It leaves out the workspaces that do not exist.
+	Heads         []*HeadTotals `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadHeadTotalsResponse) Reset() {
+	*x = ReadHeadTotalsResponse{}
+	mi := &file_storage_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadHeadTotalsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadHeadTotalsResponse) ProtoMessage() {}
+
+func (x *ReadHeadTotalsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadHeadTotalsResponse.ProtoReflect.Descriptor instead.
+func (*ReadHeadTotalsResponse) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReadHeadTotalsResponse) GetHeads() []*HeadTotals {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
+
+type HeadTotals struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	Generation  uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	TotalBytes  int64                  `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	// The paths that all of the workspace's commits have written.
+	ChangeCount   int64 `protobuf:"varint,4,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeadTotals) Reset() {
+	*x = HeadTotals{}
+	mi := &file_storage_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeadTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeadTotals) ProtoMessage() {}
+
+func (x *HeadTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeadTotals.ProtoReflect.Descriptor instead.
+func (*HeadTotals) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *HeadTotals) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *HeadTotals) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *HeadTotals) GetTotalBytes() int64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *HeadTotals) GetChangeCount() int64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
 type GetWorkspaceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workspace     string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
@@ -668,7 +833,7 @@ type GetWorkspaceRequest struct {
 
 func (x *GetWorkspaceRequest) Reset() {
 	*x = GetWorkspaceRequest{}
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +845,7 @@ func (x *GetWorkspaceRequest) String() string {
 func (*GetWorkspaceRequest) ProtoMessage() {}
 
 func (x *GetWorkspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +858,7 @@ func (x *GetWorkspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWorkspaceRequest.ProtoReflect.Descriptor instead.
 func (*GetWorkspaceRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{10}
+	return file_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetWorkspaceRequest) GetWorkspace() string {
@@ -717,15 +882,19 @@ type ListWorkspacesRequest struct {
 	// Since version 2. Lists the deleted workspaces that can be recovered instead, by ID, from the one that follows after_id.
 	Deleted bool   `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	AfterId []byte `protobuf:"bytes,3,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
-	// Lists only the live workspaces whose names start with it. The first release ignores it.
-	Prefix        string `protobuf:"bytes,15,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Lists only the workspaces whose names start with it. Release 53cc2b5 ignores it with deleted.
+	Prefix string `protobuf:"bytes,15,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Since version 4, and not with deleted. Lists only the workspaces that have all of these labels.
+	Labels map[string]string `protobuf:"bytes,16,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Since version 4, and not with deleted. Unless it is 0, the page has at most this many workspaces.
+	Limit         uint32 `protobuf:"varint,17,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListWorkspacesRequest) Reset() {
 	*x = ListWorkspacesRequest{}
-	mi := &file_storage_proto_msgTypes[11]
+	mi := &file_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +906,7 @@ func (x *ListWorkspacesRequest) String() string {
 func (*ListWorkspacesRequest) ProtoMessage() {}
 
 func (x *ListWorkspacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[11]
+	mi := &file_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +919,7 @@ func (x *ListWorkspacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkspacesRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkspacesRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{11}
+	return file_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListWorkspacesRequest) GetAfter() string {
@@ -781,17 +950,33 @@ func (x *ListWorkspacesRequest) GetPrefix() string {
 	return ""
 }
 
+func (x *ListWorkspacesRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *ListWorkspacesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 type ListWorkspacesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Workspaces    []*WorkspaceInfo       `protobuf:"bytes,1,rep,name=workspaces,proto3" json:"workspaces,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Workspaces []*WorkspaceInfo       `protobuf:"bytes,1,rep,name=workspaces,proto3" json:"workspaces,omitempty"`
+	More       bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// Since version 4. If set, the after of the next page. A page ends after a bounded scan, so with labels it can be empty.
+	NextAfter     string `protobuf:"bytes,3,opt,name=next_after,json=nextAfter,proto3" json:"next_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListWorkspacesResponse) Reset() {
 	*x = ListWorkspacesResponse{}
-	mi := &file_storage_proto_msgTypes[12]
+	mi := &file_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +988,7 @@ func (x *ListWorkspacesResponse) String() string {
 func (*ListWorkspacesResponse) ProtoMessage() {}
 
 func (x *ListWorkspacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[12]
+	mi := &file_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +1001,7 @@ func (x *ListWorkspacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkspacesResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkspacesResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{12}
+	return file_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListWorkspacesResponse) GetWorkspaces() []*WorkspaceInfo {
@@ -833,6 +1018,13 @@ func (x *ListWorkspacesResponse) GetMore() bool {
 	return false
 }
 
+func (x *ListWorkspacesResponse) GetNextAfter() string {
+	if x != nil {
+		return x.NextAfter
+	}
+	return ""
+}
+
 type ReadLogRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
@@ -847,7 +1039,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_storage_proto_msgTypes[13]
+	mi := &file_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1051,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[13]
+	mi := &file_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1064,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{13}
+	return file_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadLogRequest) GetWorkspace() string {
@@ -914,7 +1106,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_storage_proto_msgTypes[14]
+	mi := &file_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1118,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[14]
+	mi := &file_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1131,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{14}
+	return file_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadLogResponse) GetGenerations() []*GenerationInfo {
@@ -978,7 +1170,7 @@ type ReadManifestRequest struct {
 
 func (x *ReadManifestRequest) Reset() {
 	*x = ReadManifestRequest{}
-	mi := &file_storage_proto_msgTypes[15]
+	mi := &file_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1182,7 @@ func (x *ReadManifestRequest) String() string {
 func (*ReadManifestRequest) ProtoMessage() {}
 
 func (x *ReadManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[15]
+	mi := &file_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1195,7 @@ func (x *ReadManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadManifestRequest.ProtoReflect.Descriptor instead.
 func (*ReadManifestRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{15}
+	return file_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadManifestRequest) GetMinIndex() uint64 {
@@ -1076,7 +1268,7 @@ type ReadManifestPartRequest struct {
 
 func (x *ReadManifestPartRequest) Reset() {
 	*x = ReadManifestPartRequest{}
-	mi := &file_storage_proto_msgTypes[16]
+	mi := &file_storage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1280,7 @@ func (x *ReadManifestPartRequest) String() string {
 func (*ReadManifestPartRequest) ProtoMessage() {}
 
 func (x *ReadManifestPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[16]
+	mi := &file_storage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1293,7 @@ func (x *ReadManifestPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadManifestPartRequest.ProtoReflect.Descriptor instead.
 func (*ReadManifestPartRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{16}
+	return file_storage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadManifestPartRequest) GetMinIndex() uint64 {
@@ -1153,7 +1345,7 @@ type ManifestPage struct {
 
 func (x *ManifestPage) Reset() {
 	*x = ManifestPage{}
-	mi := &file_storage_proto_msgTypes[17]
+	mi := &file_storage_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1357,7 @@ func (x *ManifestPage) String() string {
 func (*ManifestPage) ProtoMessage() {}
 
 func (x *ManifestPage) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[17]
+	mi := &file_storage_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1370,7 @@ func (x *ManifestPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestPage.ProtoReflect.Descriptor instead.
 func (*ManifestPage) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{17}
+	return file_storage_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ManifestPage) GetEntries() []*Entry {
@@ -1222,7 +1414,7 @@ type ReadEntriesRequest struct {
 
 func (x *ReadEntriesRequest) Reset() {
 	*x = ReadEntriesRequest{}
-	mi := &file_storage_proto_msgTypes[18]
+	mi := &file_storage_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1426,7 @@ func (x *ReadEntriesRequest) String() string {
 func (*ReadEntriesRequest) ProtoMessage() {}
 
 func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[18]
+	mi := &file_storage_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1439,7 @@ func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ReadEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{18}
+	return file_storage_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadEntriesRequest) GetMinIndex() uint64 {
@@ -1288,6 +1480,8 @@ type HeadEntry struct {
 	ReplacedGeneration uint64 `protobuf:"varint,4,opt,name=replaced_generation,json=replacedGeneration,proto3" json:"replaced_generation,omitempty"`
 	// Since version 3. The newest generation that wrote the file or link with a role other than CHANGE_ROLE_REGENERABLE, or 0.
 	RequiredGeneration uint64 `protobuf:"varint,5,opt,name=required_generation,json=requiredGeneration,proto3" json:"required_generation,omitempty"`
+	// Since version 4. The generation that created the directory at the path, or 0.
+	CreatedGeneration uint64 `protobuf:"varint,6,opt,name=created_generation,json=createdGeneration,proto3" json:"created_generation,omitempty"`
 	// Since version 2. As in Conflict.
 	Labels        map[string]string `protobuf:"bytes,15,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -1296,7 +1490,7 @@ type HeadEntry struct {
 
 func (x *HeadEntry) Reset() {
 	*x = HeadEntry{}
-	mi := &file_storage_proto_msgTypes[19]
+	mi := &file_storage_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1502,7 @@ func (x *HeadEntry) String() string {
 func (*HeadEntry) ProtoMessage() {}
 
 func (x *HeadEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[19]
+	mi := &file_storage_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1515,7 @@ func (x *HeadEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadEntry.ProtoReflect.Descriptor instead.
 func (*HeadEntry) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{19}
+	return file_storage_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HeadEntry) GetEntry() *Entry {
@@ -1359,6 +1553,13 @@ func (x *HeadEntry) GetRequiredGeneration() uint64 {
 	return 0
 }
 
+func (x *HeadEntry) GetCreatedGeneration() uint64 {
+	if x != nil {
+		return x.CreatedGeneration
+	}
+	return 0
+}
+
 func (x *HeadEntry) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
@@ -1380,7 +1581,7 @@ type ReadEntriesResponse struct {
 
 func (x *ReadEntriesResponse) Reset() {
 	*x = ReadEntriesResponse{}
-	mi := &file_storage_proto_msgTypes[20]
+	mi := &file_storage_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1593,7 @@ func (x *ReadEntriesResponse) String() string {
 func (*ReadEntriesResponse) ProtoMessage() {}
 
 func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[20]
+	mi := &file_storage_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1606,7 @@ func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ReadEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{20}
+	return file_storage_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadEntriesResponse) GetIndex() uint64 {
@@ -1453,7 +1654,7 @@ type LookupRequestRequest struct {
 
 func (x *LookupRequestRequest) Reset() {
 	*x = LookupRequestRequest{}
-	mi := &file_storage_proto_msgTypes[21]
+	mi := &file_storage_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1666,7 @@ func (x *LookupRequestRequest) String() string {
 func (*LookupRequestRequest) ProtoMessage() {}
 
 func (x *LookupRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[21]
+	mi := &file_storage_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1679,7 @@ func (x *LookupRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequestRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequestRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{21}
+	return file_storage_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LookupRequestRequest) GetCommand() *Command {
@@ -1498,7 +1699,7 @@ type LookupRequestResponse struct {
 
 func (x *LookupRequestResponse) Reset() {
 	*x = LookupRequestResponse{}
-	mi := &file_storage_proto_msgTypes[22]
+	mi := &file_storage_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1711,7 @@ func (x *LookupRequestResponse) String() string {
 func (*LookupRequestResponse) ProtoMessage() {}
 
 func (x *LookupRequestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[22]
+	mi := &file_storage_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1724,7 @@ func (x *LookupRequestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequestResponse.ProtoReflect.Descriptor instead.
 func (*LookupRequestResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{22}
+	return file_storage_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LookupRequestResponse) GetResult() *Result {
@@ -1543,7 +1744,7 @@ type ListOpenMountsRequest struct {
 
 func (x *ListOpenMountsRequest) Reset() {
 	*x = ListOpenMountsRequest{}
-	mi := &file_storage_proto_msgTypes[23]
+	mi := &file_storage_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1756,7 @@ func (x *ListOpenMountsRequest) String() string {
 func (*ListOpenMountsRequest) ProtoMessage() {}
 
 func (x *ListOpenMountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[23]
+	mi := &file_storage_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1769,7 @@ func (x *ListOpenMountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenMountsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenMountsRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{23}
+	return file_storage_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListOpenMountsRequest) GetAfter() []byte {
@@ -1592,7 +1793,7 @@ type OpenMountInfo struct {
 
 func (x *OpenMountInfo) Reset() {
 	*x = OpenMountInfo{}
-	mi := &file_storage_proto_msgTypes[24]
+	mi := &file_storage_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1805,7 @@ func (x *OpenMountInfo) String() string {
 func (*OpenMountInfo) ProtoMessage() {}
 
 func (x *OpenMountInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[24]
+	mi := &file_storage_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1818,7 @@ func (x *OpenMountInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenMountInfo.ProtoReflect.Descriptor instead.
 func (*OpenMountInfo) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{24}
+	return file_storage_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OpenMountInfo) GetMountId() []byte {
@@ -1672,7 +1873,7 @@ type ListOpenMountsResponse struct {
 
 func (x *ListOpenMountsResponse) Reset() {
 	*x = ListOpenMountsResponse{}
-	mi := &file_storage_proto_msgTypes[25]
+	mi := &file_storage_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1885,7 @@ func (x *ListOpenMountsResponse) String() string {
 func (*ListOpenMountsResponse) ProtoMessage() {}
 
 func (x *ListOpenMountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[25]
+	mi := &file_storage_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1898,7 @@ func (x *ListOpenMountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenMountsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenMountsResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{25}
+	return file_storage_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListOpenMountsResponse) GetMounts() []*OpenMountInfo {
@@ -1724,7 +1925,7 @@ type ReportInstanceRequest struct {
 
 func (x *ReportInstanceRequest) Reset() {
 	*x = ReportInstanceRequest{}
-	mi := &file_storage_proto_msgTypes[26]
+	mi := &file_storage_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1937,7 @@ func (x *ReportInstanceRequest) String() string {
 func (*ReportInstanceRequest) ProtoMessage() {}
 
 func (x *ReportInstanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[26]
+	mi := &file_storage_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1950,7 @@ func (x *ReportInstanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportInstanceRequest.ProtoReflect.Descriptor instead.
 func (*ReportInstanceRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{26}
+	return file_storage_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReportInstanceRequest) GetInstance() string {
@@ -1771,7 +1972,7 @@ type ReportInstanceResponse struct {
 
 func (x *ReportInstanceResponse) Reset() {
 	*x = ReportInstanceResponse{}
-	mi := &file_storage_proto_msgTypes[27]
+	mi := &file_storage_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1984,7 @@ func (x *ReportInstanceResponse) String() string {
 func (*ReportInstanceResponse) ProtoMessage() {}
 
 func (x *ReportInstanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[27]
+	mi := &file_storage_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1997,7 @@ func (x *ReportInstanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportInstanceResponse.ProtoReflect.Descriptor instead.
 func (*ReportInstanceResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{27}
+	return file_storage_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReportInstanceResponse) GetOtherInstance() string {
@@ -1821,7 +2022,7 @@ type ListContendedPathsRequest struct {
 
 func (x *ListContendedPathsRequest) Reset() {
 	*x = ListContendedPathsRequest{}
-	mi := &file_storage_proto_msgTypes[28]
+	mi := &file_storage_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +2034,7 @@ func (x *ListContendedPathsRequest) String() string {
 func (*ListContendedPathsRequest) ProtoMessage() {}
 
 func (x *ListContendedPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[28]
+	mi := &file_storage_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +2047,7 @@ func (x *ListContendedPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContendedPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListContendedPathsRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{28}
+	return file_storage_proto_rawDescGZIP(), []int{31}
 }
 
 type ContendedPath struct {
@@ -1861,7 +2062,7 @@ type ContendedPath struct {
 
 func (x *ContendedPath) Reset() {
 	*x = ContendedPath{}
-	mi := &file_storage_proto_msgTypes[29]
+	mi := &file_storage_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2074,7 @@ func (x *ContendedPath) String() string {
 func (*ContendedPath) ProtoMessage() {}
 
 func (x *ContendedPath) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[29]
+	mi := &file_storage_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2087,7 @@ func (x *ContendedPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContendedPath.ProtoReflect.Descriptor instead.
 func (*ContendedPath) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{29}
+	return file_storage_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ContendedPath) GetWorkspace() string {
@@ -1926,7 +2127,7 @@ type ListContendedPathsResponse struct {
 
 func (x *ListContendedPathsResponse) Reset() {
 	*x = ListContendedPathsResponse{}
-	mi := &file_storage_proto_msgTypes[30]
+	mi := &file_storage_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2139,7 @@ func (x *ListContendedPathsResponse) String() string {
 func (*ListContendedPathsResponse) ProtoMessage() {}
 
 func (x *ListContendedPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[30]
+	mi := &file_storage_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2152,7 @@ func (x *ListContendedPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContendedPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListContendedPathsResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{30}
+	return file_storage_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListContendedPathsResponse) GetPaths() []*ContendedPath {
@@ -1975,13 +2176,16 @@ type GetNodeStatusRequest struct {
 	KnownFenceIndex      uint64 `protobuf:"varint,5,opt,name=known_fence_index,json=knownFenceIndex,proto3" json:"known_fence_index,omitempty"`
 	// The node first applies everything that was committed before the request, or fails. A build that supports only version 2 ignores it.
 	IsLinearizable bool `protobuf:"varint,6,opt,name=is_linearizable,json=isLinearizable,proto3" json:"is_linearizable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, the leader takes the request for a ReportInstanceRequest too. No node then delays its answer unless it sets is_sole_instance.
+	// Release 53cc2b5 ignores it.
+	Instance      string `protobuf:"bytes,7,opt,name=instance,proto3" json:"instance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_storage_proto_msgTypes[31]
+	mi := &file_storage_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2197,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[31]
+	mi := &file_storage_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2210,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{31}
+	return file_storage_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetNodeStatusRequest) GetKnownLeaderId() uint64 {
@@ -2051,6 +2255,13 @@ func (x *GetNodeStatusRequest) GetIsLinearizable() bool {
 	return false
 }
 
+func (x *GetNodeStatusRequest) GetInstance() string {
+	if x != nil {
+		return x.Instance
+	}
+	return ""
+}
+
 type GetNodeStatusResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Node       *NodeStatus            `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -2078,13 +2289,27 @@ type GetNodeStatusResponse struct {
 	FenceIndex uint64 `protobuf:"varint,22,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
 	// As in ProposeResponse.
 	MayHaveLostChunks bool `protobuf:"varint,35,opt,name=may_have_lost_chunks,json=mayHaveLostChunks,proto3" json:"may_have_lost_chunks,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// GlobalRecord.cluster_epoch.
+	ClusterEpoch []byte `protobuf:"bytes,61,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
+	// Configuration.demoted_id.
+	DemotedMemberId uint64 `protobuf:"varint,70,opt,name=demoted_member_id,json=demotedMemberId,proto3" json:"demoted_member_id,omitempty"`
+	// As in ProposeResponse.
+	DownMemberIds []uint64 `protobuf:"varint,71,rep,packed,name=down_member_ids,json=downMemberIds,proto3" json:"down_member_ids,omitempty"`
+	// Set while restarted nodes cannot start without other voters. It names those, and what an operator can do.
+	OutageCause string `protobuf:"bytes,72,opt,name=outage_cause,json=outageCause,proto3" json:"outage_cause,omitempty"`
+	// This node led when the request arrived, and knew of no other instance than the request's.
+	IsSoleInstance bool `protobuf:"varint,73,opt,name=is_sole_instance,json=isSoleInstance,proto3" json:"is_sole_instance,omitempty"`
+	// With known_membership_index, what GetPurgeCounter returns. Release 53cc2b5 leaves it unset.
+	PurgeCounter *PurgeCounter `protobuf:"bytes,74,opt,name=purge_counter,json=purgeCounter,proto3" json:"purge_counter,omitempty"`
+	// Only in cell 0. The other cells that this node knows, by index.
+	OtherCells    []*Membership `protobuf:"bytes,46,rep,name=other_cells,json=otherCells,proto3" json:"other_cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_storage_proto_msgTypes[32]
+	mi := &file_storage_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2321,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[32]
+	mi := &file_storage_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2334,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{32}
+	return file_storage_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetNodeStatusResponse) GetNode() *NodeStatus {
@@ -2224,6 +2449,154 @@ func (x *GetNodeStatusResponse) GetMayHaveLostChunks() bool {
 	return false
 }
 
+func (x *GetNodeStatusResponse) GetClusterEpoch() []byte {
+	if x != nil {
+		return x.ClusterEpoch
+	}
+	return nil
+}
+
+func (x *GetNodeStatusResponse) GetDemotedMemberId() uint64 {
+	if x != nil {
+		return x.DemotedMemberId
+	}
+	return 0
+}
+
+func (x *GetNodeStatusResponse) GetDownMemberIds() []uint64 {
+	if x != nil {
+		return x.DownMemberIds
+	}
+	return nil
+}
+
+func (x *GetNodeStatusResponse) GetOutageCause() string {
+	if x != nil {
+		return x.OutageCause
+	}
+	return ""
+}
+
+func (x *GetNodeStatusResponse) GetIsSoleInstance() bool {
+	if x != nil {
+		return x.IsSoleInstance
+	}
+	return false
+}
+
+func (x *GetNodeStatusResponse) GetPurgeCounter() *PurgeCounter {
+	if x != nil {
+		return x.PurgeCounter
+	}
+	return nil
+}
+
+func (x *GetNodeStatusResponse) GetOtherCells() []*Membership {
+	if x != nil {
+		return x.OtherCells
+	}
+	return nil
+}
+
+type MeasureCapacityRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeasureCapacityRequest) Reset() {
+	*x = MeasureCapacityRequest{}
+	mi := &file_storage_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeasureCapacityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeasureCapacityRequest) ProtoMessage() {}
+
+func (x *MeasureCapacityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeasureCapacityRequest.ProtoReflect.Descriptor instead.
+func (*MeasureCapacityRequest) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{36}
+}
+
+type NodeCapacity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cores that the process got, up to 1.
+	ProcessorShare float64 `protobuf:"fixed64,1,opt,name=processor_share,json=processorShare,proto3" json:"processor_share,omitempty"`
+	// The longest wait of a runnable goroutine.
+	SchedulingDelayNs int64 `protobuf:"varint,2,opt,name=scheduling_delay_ns,json=schedulingDelayNs,proto3" json:"scheduling_delay_ns,omitempty"`
+	// The time to exchange a payload with enough voters for a quorum.
+	RoundTripNs   int64 `protobuf:"varint,3,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeCapacity) Reset() {
+	*x = NodeCapacity{}
+	mi := &file_storage_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeCapacity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeCapacity) ProtoMessage() {}
+
+func (x *NodeCapacity) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeCapacity.ProtoReflect.Descriptor instead.
+func (*NodeCapacity) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *NodeCapacity) GetProcessorShare() float64 {
+	if x != nil {
+		return x.ProcessorShare
+	}
+	return 0
+}
+
+func (x *NodeCapacity) GetSchedulingDelayNs() int64 {
+	if x != nil {
+		return x.SchedulingDelayNs
+	}
+	return 0
+}
+
+func (x *NodeCapacity) GetRoundTripNs() int64 {
+	if x != nil {
+		return x.RoundTripNs
+	}
+	return 0
+}
+
 type CollectRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all workspaces.
@@ -2234,7 +2607,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_storage_proto_msgTypes[33]
+	mi := &file_storage_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2619,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[33]
+	mi := &file_storage_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2632,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{33}
+	return file_storage_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CollectRequest) GetWorkspace() string {
@@ -2278,7 +2651,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_storage_proto_msgTypes[34]
+	mi := &file_storage_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2663,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[34]
+	mi := &file_storage_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2676,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{34}
+	return file_storage_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CollectResponse) GetFreedBytes() int64 {
@@ -2323,7 +2696,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_storage_proto_msgTypes[35]
+	mi := &file_storage_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2708,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[35]
+	mi := &file_storage_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2721,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{35}
+	return file_storage_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VerifyRequest) GetWorkspace() string {
@@ -2367,7 +2740,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_storage_proto_msgTypes[36]
+	mi := &file_storage_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2752,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[36]
+	mi := &file_storage_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2765,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{36}
+	return file_storage_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *VerifyResponse) GetProblems() []string {
@@ -2411,7 +2784,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_storage_proto_msgTypes[37]
+	mi := &file_storage_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2796,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[37]
+	mi := &file_storage_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2809,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{37}
+	return file_storage_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AddMemberRequest) GetMember() *Member {
@@ -2455,7 +2828,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_storage_proto_msgTypes[38]
+	mi := &file_storage_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2840,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[38]
+	mi := &file_storage_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2853,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{38}
+	return file_storage_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -2498,7 +2871,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_storage_proto_msgTypes[39]
+	mi := &file_storage_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2883,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[39]
+	mi := &file_storage_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2896,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{39}
+	return file_storage_proto_rawDescGZIP(), []int{44}
 }
 
 type MembershipProgress struct {
@@ -2537,7 +2910,7 @@ type MembershipProgress struct {
 
 func (x *MembershipProgress) Reset() {
 	*x = MembershipProgress{}
-	mi := &file_storage_proto_msgTypes[40]
+	mi := &file_storage_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2922,7 @@ func (x *MembershipProgress) String() string {
 func (*MembershipProgress) ProtoMessage() {}
 
 func (x *MembershipProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[40]
+	mi := &file_storage_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2935,7 @@ func (x *MembershipProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipProgress.ProtoReflect.Descriptor instead.
 func (*MembershipProgress) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{40}
+	return file_storage_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MembershipProgress) GetMembership() *Membership {
@@ -2583,7 +2956,8 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\rcommand.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vfiles.proto\x1a\vstate.proto\x1a\vusage.proto\x1a\vwatch.proto\"\xc0\x01\n" +
+	"\rstorage.proto\x12\tsnapws.v1\x1a\x0eancestry.proto\x1a\n" +
+	"cell.proto\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\rcommand.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vquota.proto\x1a\vfiles.proto\x1a\vstate.proto\x1a\vusage.proto\x1a\vwatch.proto\"\xc0\x01\n" +
 	"\x0eProposeRequest\x12,\n" +
 	"\acommand\x18\x01 \x01(\v2\x12.snapws.v1.CommandR\acommand\x12.\n" +
 	"\x13cached_workspace_id\x18\x02 \x01(\fR\x11cachedWorkspaceId\x12+\n" +
@@ -2620,20 +2994,40 @@ const file_storage_proto_rawDesc = "" +
 	"\x11cached_generation\x18\x02 \x01(\x04R\x10cachedGeneration\"m\n" +
 	"\x10ReadHeadResponse\x12%\n" +
 	"\x04head\x18\x01 \x01(\v2\x11.snapws.v1.ResultR\x04head\x122\n" +
-	"\bcatch_up\x18\x02 \x01(\v2\x17.snapws.v1.ManifestPageR\acatchUp\"P\n" +
+	"\bcatch_up\x18\x02 \x01(\v2\x17.snapws.v1.ManifestPageR\acatchUp\"<\n" +
+	"\x15ReadHeadTotalsRequest\x12#\n" +
+	"\rworkspace_ids\x18\x01 \x03(\fR\fworkspaceIds\"E\n" +
+	"\x16ReadHeadTotalsResponse\x12+\n" +
+	"\x05heads\x18\x01 \x03(\v2\x15.snapws.v1.HeadTotalsR\x05heads\"\x93\x01\n" +
+	"\n" +
+	"HeadTotals\x12!\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x1f\n" +
+	"\vtotal_bytes\x18\x03 \x01(\x03R\n" +
+	"totalBytes\x12!\n" +
+	"\fchange_count\x18\x04 \x01(\x03R\vchangeCount\"P\n" +
 	"\x13GetWorkspaceRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1b\n" +
-	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"z\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\x91\x02\n" +
 	"\x15ListWorkspacesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12\x19\n" +
 	"\bafter_id\x18\x03 \x01(\fR\aafterId\x12\x16\n" +
-	"\x06prefix\x18\x0f \x01(\tR\x06prefix\"f\n" +
+	"\x06prefix\x18\x0f \x01(\tR\x06prefix\x12D\n" +
+	"\x06labels\x18\x10 \x03(\v2,.snapws.v1.ListWorkspacesRequest.LabelsEntryR\x06labels\x12\x14\n" +
+	"\x05limit\x18\x11 \x01(\rR\x05limit\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x85\x01\n" +
 	"\x16ListWorkspacesResponse\x128\n" +
 	"\n" +
 	"workspaces\x18\x01 \x03(\v2\x18.snapws.v1.WorkspaceInfoR\n" +
 	"workspaces\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x85\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1d\n" +
+	"\n" +
+	"next_after\x18\x03 \x01(\tR\tnextAfter\"\x85\x01\n" +
 	"\x0eReadLogRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12+\n" +
 	"\x11before_generation\x18\x02 \x01(\x04R\x10beforeGeneration\x12\x14\n" +
@@ -2671,13 +3065,14 @@ const file_storage_proto_rawDesc = "" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12(\n" +
-	"\x10max_inline_bytes\x18\x04 \x01(\x03R\x0emaxInlineBytes\"\xd1\x02\n" +
+	"\x10max_inline_bytes\x18\x04 \x01(\x03R\x0emaxInlineBytes\"\x80\x03\n" +
 	"\tHeadEntry\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12-\n" +
 	"\x12changed_generation\x18\x02 \x01(\x04R\x11changedGeneration\x12\x16\n" +
 	"\x06author\x18\x03 \x01(\tR\x06author\x12/\n" +
 	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\x12/\n" +
-	"\x13required_generation\x18\x05 \x01(\x04R\x12requiredGeneration\x128\n" +
+	"\x13required_generation\x18\x05 \x01(\x04R\x12requiredGeneration\x12-\n" +
+	"\x12created_generation\x18\x06 \x01(\x04R\x11createdGeneration\x128\n" +
 	"\x06labels\x18\x0f \x03(\v2 .snapws.v1.HeadEntry.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2721,15 +3116,16 @@ const file_storage_proto_rawDesc = "" +
 	"\x0econflict_count\x18\x03 \x01(\x03R\rconflictCount\x12(\n" +
 	"\x10last_conflict_ns\x18\x04 \x01(\x03R\x0elastConflictNs\"L\n" +
 	"\x1aListContendedPathsResponse\x12.\n" +
-	"\x05paths\x18\x01 \x03(\v2\x18.snapws.v1.ContendedPathR\x05paths\"\xb9\x02\n" +
+	"\x05paths\x18\x01 \x03(\v2\x18.snapws.v1.ContendedPathR\x05paths\"\xd5\x02\n" +
 	"\x14GetNodeStatusRequest\x12&\n" +
 	"\x0fknown_leader_id\x18\x01 \x01(\x04R\rknownLeaderId\x129\n" +
 	"\x16known_revocation_index\x18\x02 \x01(\x04H\x00R\x14knownRevocationIndex\x88\x01\x01\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apadding\x124\n" +
 	"\x16known_membership_index\x18\x04 \x01(\x04R\x14knownMembershipIndex\x12*\n" +
 	"\x11known_fence_index\x18\x05 \x01(\x04R\x0fknownFenceIndex\x12'\n" +
-	"\x0fis_linearizable\x18\x06 \x01(\bR\x0eisLinearizableB\x19\n" +
-	"\x17_known_revocation_index\"\xe7\x04\n" +
+	"\x0fis_linearizable\x18\x06 \x01(\bR\x0eisLinearizable\x12\x1a\n" +
+	"\binstance\x18\a \x01(\tR\binstanceB\x19\n" +
+	"\x17_known_revocation_index\"\xa3\a\n" +
 	"\x15GetNodeStatusResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.snapws.v1.NodeStatusR\x04node\x125\n" +
 	"\n" +
@@ -2750,7 +3146,20 @@ const file_storage_proto_rawDesc = "" +
 	"\x0ehas_free_space\x18\x15 \x01(\bR\fhasFreeSpace\x12\x1f\n" +
 	"\vfence_index\x18\x16 \x01(\x04R\n" +
 	"fenceIndex\x12/\n" +
-	"\x14may_have_lost_chunks\x18# \x01(\bR\x11mayHaveLostChunks\".\n" +
+	"\x14may_have_lost_chunks\x18# \x01(\bR\x11mayHaveLostChunks\x12#\n" +
+	"\rcluster_epoch\x18= \x01(\fR\fclusterEpoch\x12*\n" +
+	"\x11demoted_member_id\x18F \x01(\x04R\x0fdemotedMemberId\x12&\n" +
+	"\x0fdown_member_ids\x18G \x03(\x04R\rdownMemberIds\x12!\n" +
+	"\foutage_cause\x18H \x01(\tR\voutageCause\x12(\n" +
+	"\x10is_sole_instance\x18I \x01(\bR\x0eisSoleInstance\x12<\n" +
+	"\rpurge_counter\x18J \x01(\v2\x17.snapws.v1.PurgeCounterR\fpurgeCounter\x126\n" +
+	"\vother_cells\x18. \x03(\v2\x15.snapws.v1.MembershipR\n" +
+	"otherCells\"\x18\n" +
+	"\x16MeasureCapacityRequest\"\x8b\x01\n" +
+	"\fNodeCapacity\x12'\n" +
+	"\x0fprocessor_share\x18\x01 \x01(\x01R\x0eprocessorShare\x12.\n" +
+	"\x13scheduling_delay_ns\x18\x02 \x01(\x03R\x11schedulingDelayNs\x12\"\n" +
+	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\".\n" +
 	"\x0eCollectRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"2\n" +
 	"\x0fCollectResponse\x12\x1f\n" +
@@ -2770,11 +3179,12 @@ const file_storage_proto_rawDesc = "" +
 	"membership\x18\x01 \x01(\v2\x15.snapws.v1.MembershipR\n" +
 	"membership\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
-	"waitingFor*m\n" +
+	"waitingFor*\x8f\x01\n" +
 	"\x0fReservationKind\x12 \n" +
 	"\x1cRESERVATION_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16RESERVATION_KIND_RERUN\x10\x01\x12\x1c\n" +
-	"\x18RESERVATION_KIND_RESTORE\x10\x022\xf6\x11\n" +
+	"\x18RESERVATION_KIND_RESTORE\x10\x02\x12 \n" +
+	"\x1cRESERVATION_KIND_SHORT_MERGE\x10\x032\xfe\x1b\n" +
 	"\x0eStorageService\x12@\n" +
 	"\aPropose\x12\x19.snapws.v1.ProposeRequest\x1a\x1a.snapws.v1.ProposeResponse\x12D\n" +
 	"\aReserve\x12\x19.snapws.v1.ReserveRequest\x1a\x1e.snapws.v1.ReadEntriesResponse\x12a\n" +
@@ -2787,20 +3197,36 @@ const file_storage_proto_rawDesc = "" +
 	"\vPollChanges\x12\x1d.snapws.v1.PollChangesRequest\x1a\x1e.snapws.v1.PollChangesResponse\x12E\n" +
 	"\bReadPath\x12\x1a.snapws.v1.ReadPathRequest\x1a\x1b.snapws.v1.ReadPathResponse0\x01\x12L\n" +
 	"\vReadEntries\x12\x1d.snapws.v1.ReadEntriesRequest\x1a\x1e.snapws.v1.ReadEntriesResponse\x12C\n" +
-	"\bReadHead\x12\x1a.snapws.v1.ReadHeadRequest\x1a\x1b.snapws.v1.ReadHeadResponse\x12R\n" +
+	"\bReadHead\x12\x1a.snapws.v1.ReadHeadRequest\x1a\x1b.snapws.v1.ReadHeadResponse\x12U\n" +
+	"\x0eReadHeadTotals\x12 .snapws.v1.ReadHeadTotalsRequest\x1a!.snapws.v1.ReadHeadTotalsResponse\x12R\n" +
 	"\rLookupRequest\x12\x1f.snapws.v1.LookupRequestRequest\x1a .snapws.v1.LookupRequestResponse\x12U\n" +
 	"\x0eListOpenMounts\x12 .snapws.v1.ListOpenMountsRequest\x1a!.snapws.v1.ListOpenMountsResponse\x12U\n" +
 	"\x0eListLostChunks\x12 .snapws.v1.ListLostChunksRequest\x1a!.snapws.v1.ListLostChunksResponse\x12X\n" +
 	"\x0fListCheckpoints\x12!.snapws.v1.ListCheckpointsRequest\x1a\".snapws.v1.ListCheckpointsResponse\x12g\n" +
-	"\x14FindCommittedChanges\x12&.snapws.v1.FindCommittedChangesRequest\x1a'.snapws.v1.FindCommittedChangesResponse\x12a\n" +
+	"\x14FindCommittedChanges\x12&.snapws.v1.FindCommittedChangesRequest\x1a'.snapws.v1.FindCommittedChangesResponse\x12X\n" +
+	"\x0fCheckCopyGroups\x12!.snapws.v1.CheckCopyGroupsRequest\x1a\".snapws.v1.CheckCopyGroupsResponse\x12a\n" +
 	"\x12ListContendedPaths\x12$.snapws.v1.ListContendedPathsRequest\x1a%.snapws.v1.ListContendedPathsResponse\x12U\n" +
 	"\x0eReportInstance\x12 .snapws.v1.ReportInstanceRequest\x1a!.snapws.v1.ReportInstanceResponse\x12R\n" +
-	"\rGetNodeStatus\x12\x1f.snapws.v1.GetNodeStatusRequest\x1a .snapws.v1.GetNodeStatusResponse\x12F\n" +
+	"\rGetNodeStatus\x12\x1f.snapws.v1.GetNodeStatusRequest\x1a .snapws.v1.GetNodeStatusResponse\x12M\n" +
+	"\x0fMeasureCapacity\x12!.snapws.v1.MeasureCapacityRequest\x1a\x17.snapws.v1.NodeCapacity\x12F\n" +
 	"\tListUsage\x12\x1b.snapws.v1.ListUsageRequest\x1a\x1c.snapws.v1.ListUsageResponse\x12:\n" +
 	"\tPlanPurge\x12\x17.snapws.v1.PurgeRequest\x1a\x14.snapws.v1.PurgePlan\x12T\n" +
-	"\x12ListContentHolders\x12$.snapws.v1.ListContentHoldersRequest\x1a\x18.snapws.v1.PurgeResponse\x12I\n" +
+	"\x12ListContentHolders\x12$.snapws.v1.ListContentHoldersRequest\x1a\x18.snapws.v1.PurgeResponse\x12M\n" +
+	"\x0fGetPurgeCounter\x12!.snapws.v1.GetPurgeCounterRequest\x1a\x17.snapws.v1.PurgeCounter\x12X\n" +
+	"\x0fListCachePurges\x12!.snapws.v1.ListCachePurgesRequest\x1a\".snapws.v1.ListCachePurgesResponse\x12[\n" +
+	"\x10CheckGenerations\x12\".snapws.v1.CheckGenerationsRequest\x1a#.snapws.v1.CheckGenerationsResponse\x12T\n" +
+	"\rSubmitOrigins\x12 .snapws.v1.DeclareOriginsRequest\x1a!.snapws.v1.DeclareOriginsResponse\x12S\n" +
+	"\x0fSubmitExecutors\x12\x1b.snapws.v1.ConfirmExecutors\x1a#.snapws.v1.ConfirmExecutorsResponse\x12L\n" +
+	"\vDiscardLost\x12\x1d.snapws.v1.DiscardLostRequest\x1a\x1e.snapws.v1.DiscardLostResponse\x12I\n" +
 	"\n" +
-	"ListPurges\x12\x1c.snapws.v1.ListPurgesRequest\x1a\x1d.snapws.v1.ListPurgesResponse\x12@\n" +
+	"ListQuotas\x12\x1c.snapws.v1.ListQuotasRequest\x1a\x1d.snapws.v1.ListQuotasResponse\x12R\n" +
+	"\rFindNamespace\x12\x1f.snapws.v1.FindNamespaceRequest\x1a .snapws.v1.FindNamespaceResponse\x12U\n" +
+	"\x0eListNamespaces\x12 .snapws.v1.ListNamespacesRequest\x1a!.snapws.v1.ListNamespacesResponse\x12G\n" +
+	"\rGetCellRecord\x12\x1f.snapws.v1.GetCellRecordRequest\x1a\x15.snapws.v1.CellRecord\x12L\n" +
+	"\rListAncestors\x12\x19.snapws.v1.CreationSource\x1a .snapws.v1.ListAncestorsResponse\x12?\n" +
+	"\x0fPlanRemotePurge\x12\x16.snapws.v1.RemotePurge\x1a\x14.snapws.v1.PurgePlan\x12F\n" +
+	"\tListCells\x12\x1b.snapws.v1.ListCellsRequest\x1a\x1c.snapws.v1.ListCellsResponse\x12<\n" +
+	"\aAddCell\x12\x15.snapws.v1.Membership\x1a\x1a.snapws.v1.AddCellResponse\x12@\n" +
 	"\aCollect\x12\x19.snapws.v1.CollectRequest\x1a\x1a.snapws.v1.CollectResponse\x12=\n" +
 	"\x06Verify\x12\x18.snapws.v1.VerifyRequest\x1a\x19.snapws.v1.VerifyResponse\x12G\n" +
 	"\tAddMember\x12\x1b.snapws.v1.AddMemberRequest\x1a\x1d.snapws.v1.MembershipProgress\x12M\n" +
@@ -2820,7 +3246,7 @@ func file_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_storage_proto_goTypes = []any{
 	(ReservationKind)(0),                 // 0: snapws.v1.ReservationKind
 	(*ProposeRequest)(nil),               // 1: snapws.v1.ProposeRequest
@@ -2833,160 +3259,228 @@ var file_storage_proto_goTypes = []any{
 	(*ReleaseReservationResponse)(nil),   // 8: snapws.v1.ReleaseReservationResponse
 	(*ReadHeadRequest)(nil),              // 9: snapws.v1.ReadHeadRequest
 	(*ReadHeadResponse)(nil),             // 10: snapws.v1.ReadHeadResponse
-	(*GetWorkspaceRequest)(nil),          // 11: snapws.v1.GetWorkspaceRequest
-	(*ListWorkspacesRequest)(nil),        // 12: snapws.v1.ListWorkspacesRequest
-	(*ListWorkspacesResponse)(nil),       // 13: snapws.v1.ListWorkspacesResponse
-	(*ReadLogRequest)(nil),               // 14: snapws.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),              // 15: snapws.v1.ReadLogResponse
-	(*ReadManifestRequest)(nil),          // 16: snapws.v1.ReadManifestRequest
-	(*ReadManifestPartRequest)(nil),      // 17: snapws.v1.ReadManifestPartRequest
-	(*ManifestPage)(nil),                 // 18: snapws.v1.ManifestPage
-	(*ReadEntriesRequest)(nil),           // 19: snapws.v1.ReadEntriesRequest
-	(*HeadEntry)(nil),                    // 20: snapws.v1.HeadEntry
-	(*ReadEntriesResponse)(nil),          // 21: snapws.v1.ReadEntriesResponse
-	(*LookupRequestRequest)(nil),         // 22: snapws.v1.LookupRequestRequest
-	(*LookupRequestResponse)(nil),        // 23: snapws.v1.LookupRequestResponse
-	(*ListOpenMountsRequest)(nil),        // 24: snapws.v1.ListOpenMountsRequest
-	(*OpenMountInfo)(nil),                // 25: snapws.v1.OpenMountInfo
-	(*ListOpenMountsResponse)(nil),       // 26: snapws.v1.ListOpenMountsResponse
-	(*ReportInstanceRequest)(nil),        // 27: snapws.v1.ReportInstanceRequest
-	(*ReportInstanceResponse)(nil),       // 28: snapws.v1.ReportInstanceResponse
-	(*ListContendedPathsRequest)(nil),    // 29: snapws.v1.ListContendedPathsRequest
-	(*ContendedPath)(nil),                // 30: snapws.v1.ContendedPath
-	(*ListContendedPathsResponse)(nil),   // 31: snapws.v1.ListContendedPathsResponse
-	(*GetNodeStatusRequest)(nil),         // 32: snapws.v1.GetNodeStatusRequest
-	(*GetNodeStatusResponse)(nil),        // 33: snapws.v1.GetNodeStatusResponse
-	(*CollectRequest)(nil),               // 34: snapws.v1.CollectRequest
-	(*CollectResponse)(nil),              // 35: snapws.v1.CollectResponse
-	(*VerifyRequest)(nil),                // 36: snapws.v1.VerifyRequest
-	(*VerifyResponse)(nil),               // 37: snapws.v1.VerifyResponse
-	(*AddMemberRequest)(nil),             // 38: snapws.v1.AddMemberRequest
-	(*RemoveMemberRequest)(nil),          // 39: snapws.v1.RemoveMemberRequest
-	(*RevokeResponse)(nil),               // 40: snapws.v1.RevokeResponse
-	(*MembershipProgress)(nil),           // 41: snapws.v1.MembershipProgress
-	nil,                                  // 42: snapws.v1.HeadEntry.LabelsEntry
-	nil,                                  // 43: snapws.v1.OpenMountInfo.LabelsEntry
-	(*Command)(nil),                      // 44: snapws.v1.Command
-	(*Result)(nil),                       // 45: snapws.v1.Result
-	(*Precondition)(nil),                 // 46: snapws.v1.Precondition
-	(*WorkspaceInfo)(nil),                // 47: snapws.v1.WorkspaceInfo
-	(*GenerationInfo)(nil),               // 48: snapws.v1.GenerationInfo
-	(*Entry)(nil),                        // 49: snapws.v1.Entry
-	(*InlineChunk)(nil),                  // 50: snapws.v1.InlineChunk
-	(*NodeStatus)(nil),                   // 51: snapws.v1.NodeStatus
-	(*Membership)(nil),                   // 52: snapws.v1.Membership
-	(*MemberSettings)(nil),               // 53: snapws.v1.MemberSettings
-	(*Member)(nil),                       // 54: snapws.v1.Member
-	(*PollChangesRequest)(nil),           // 55: snapws.v1.PollChangesRequest
-	(*ReadPathRequest)(nil),              // 56: snapws.v1.ReadPathRequest
-	(*ListCheckpointsRequest)(nil),       // 57: snapws.v1.ListCheckpointsRequest
-	(*FindCommittedChangesRequest)(nil),  // 58: snapws.v1.FindCommittedChangesRequest
-	(*ListUsageRequest)(nil),             // 59: snapws.v1.ListUsageRequest
-	(*PurgeRequest)(nil),                 // 60: snapws.v1.PurgeRequest
-	(*ListContentHoldersRequest)(nil),    // 61: snapws.v1.ListContentHoldersRequest
-	(*ListPurgesRequest)(nil),            // 62: snapws.v1.ListPurgesRequest
-	(*RevokeIdentity)(nil),               // 63: snapws.v1.RevokeIdentity
-	(*PackedEntries)(nil),                // 64: snapws.v1.PackedEntries
-	(*PollChangesResponse)(nil),          // 65: snapws.v1.PollChangesResponse
-	(*ReadPathResponse)(nil),             // 66: snapws.v1.ReadPathResponse
-	(*ListCheckpointsResponse)(nil),      // 67: snapws.v1.ListCheckpointsResponse
-	(*FindCommittedChangesResponse)(nil), // 68: snapws.v1.FindCommittedChangesResponse
-	(*ListUsageResponse)(nil),            // 69: snapws.v1.ListUsageResponse
-	(*PurgePlan)(nil),                    // 70: snapws.v1.PurgePlan
-	(*PurgeResponse)(nil),                // 71: snapws.v1.PurgeResponse
-	(*ListPurgesResponse)(nil),           // 72: snapws.v1.ListPurgesResponse
+	(*ReadHeadTotalsRequest)(nil),        // 11: snapws.v1.ReadHeadTotalsRequest
+	(*ReadHeadTotalsResponse)(nil),       // 12: snapws.v1.ReadHeadTotalsResponse
+	(*HeadTotals)(nil),                   // 13: snapws.v1.HeadTotals
+	(*GetWorkspaceRequest)(nil),          // 14: snapws.v1.GetWorkspaceRequest
+	(*ListWorkspacesRequest)(nil),        // 15: snapws.v1.ListWorkspacesRequest
+	(*ListWorkspacesResponse)(nil),       // 16: snapws.v1.ListWorkspacesResponse
+	(*ReadLogRequest)(nil),               // 17: snapws.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),              // 18: snapws.v1.ReadLogResponse
+	(*ReadManifestRequest)(nil),          // 19: snapws.v1.ReadManifestRequest
+	(*ReadManifestPartRequest)(nil),      // 20: snapws.v1.ReadManifestPartRequest
+	(*ManifestPage)(nil),                 // 21: snapws.v1.ManifestPage
+	(*ReadEntriesRequest)(nil),           // 22: snapws.v1.ReadEntriesRequest
+	(*HeadEntry)(nil),                    // 23: snapws.v1.HeadEntry
+	(*ReadEntriesResponse)(nil),          // 24: snapws.v1.ReadEntriesResponse
+	(*LookupRequestRequest)(nil),         // 25: snapws.v1.LookupRequestRequest
+	(*LookupRequestResponse)(nil),        // 26: snapws.v1.LookupRequestResponse
+	(*ListOpenMountsRequest)(nil),        // 27: snapws.v1.ListOpenMountsRequest
+	(*OpenMountInfo)(nil),                // 28: snapws.v1.OpenMountInfo
+	(*ListOpenMountsResponse)(nil),       // 29: snapws.v1.ListOpenMountsResponse
+	(*ReportInstanceRequest)(nil),        // 30: snapws.v1.ReportInstanceRequest
+	(*ReportInstanceResponse)(nil),       // 31: snapws.v1.ReportInstanceResponse
+	(*ListContendedPathsRequest)(nil),    // 32: snapws.v1.ListContendedPathsRequest
+	(*ContendedPath)(nil),                // 33: snapws.v1.ContendedPath
+	(*ListContendedPathsResponse)(nil),   // 34: snapws.v1.ListContendedPathsResponse
+	(*GetNodeStatusRequest)(nil),         // 35: snapws.v1.GetNodeStatusRequest
+	(*GetNodeStatusResponse)(nil),        // 36: snapws.v1.GetNodeStatusResponse
+	(*MeasureCapacityRequest)(nil),       // 37: snapws.v1.MeasureCapacityRequest
+	(*NodeCapacity)(nil),                 // 38: snapws.v1.NodeCapacity
+	(*CollectRequest)(nil),               // 39: snapws.v1.CollectRequest
+	(*CollectResponse)(nil),              // 40: snapws.v1.CollectResponse
+	(*VerifyRequest)(nil),                // 41: snapws.v1.VerifyRequest
+	(*VerifyResponse)(nil),               // 42: snapws.v1.VerifyResponse
+	(*AddMemberRequest)(nil),             // 43: snapws.v1.AddMemberRequest
+	(*RemoveMemberRequest)(nil),          // 44: snapws.v1.RemoveMemberRequest
+	(*RevokeResponse)(nil),               // 45: snapws.v1.RevokeResponse
+	(*MembershipProgress)(nil),           // 46: snapws.v1.MembershipProgress
+	nil,                                  // 47: snapws.v1.ListWorkspacesRequest.LabelsEntry
+	nil,                                  // 48: snapws.v1.HeadEntry.LabelsEntry
+	nil,                                  // 49: snapws.v1.OpenMountInfo.LabelsEntry
+	(*Command)(nil),                      // 50: snapws.v1.Command
+	(*Result)(nil),                       // 51: snapws.v1.Result
+	(*Precondition)(nil),                 // 52: snapws.v1.Precondition
+	(*WorkspaceInfo)(nil),                // 53: snapws.v1.WorkspaceInfo
+	(*GenerationInfo)(nil),               // 54: snapws.v1.GenerationInfo
+	(*Entry)(nil),                        // 55: snapws.v1.Entry
+	(*InlineChunk)(nil),                  // 56: snapws.v1.InlineChunk
+	(*NodeStatus)(nil),                   // 57: snapws.v1.NodeStatus
+	(*Membership)(nil),                   // 58: snapws.v1.Membership
+	(*MemberSettings)(nil),               // 59: snapws.v1.MemberSettings
+	(*PurgeCounter)(nil),                 // 60: snapws.v1.PurgeCounter
+	(*Member)(nil),                       // 61: snapws.v1.Member
+	(*PollChangesRequest)(nil),           // 62: snapws.v1.PollChangesRequest
+	(*ReadPathRequest)(nil),              // 63: snapws.v1.ReadPathRequest
+	(*ListCheckpointsRequest)(nil),       // 64: snapws.v1.ListCheckpointsRequest
+	(*FindCommittedChangesRequest)(nil),  // 65: snapws.v1.FindCommittedChangesRequest
+	(*CheckCopyGroupsRequest)(nil),       // 66: snapws.v1.CheckCopyGroupsRequest
+	(*ListUsageRequest)(nil),             // 67: snapws.v1.ListUsageRequest
+	(*PurgeRequest)(nil),                 // 68: snapws.v1.PurgeRequest
+	(*ListContentHoldersRequest)(nil),    // 69: snapws.v1.ListContentHoldersRequest
+	(*GetPurgeCounterRequest)(nil),       // 70: snapws.v1.GetPurgeCounterRequest
+	(*ListCachePurgesRequest)(nil),       // 71: snapws.v1.ListCachePurgesRequest
+	(*CheckGenerationsRequest)(nil),      // 72: snapws.v1.CheckGenerationsRequest
+	(*DeclareOriginsRequest)(nil),        // 73: snapws.v1.DeclareOriginsRequest
+	(*ConfirmExecutors)(nil),             // 74: snapws.v1.ConfirmExecutors
+	(*DiscardLostRequest)(nil),           // 75: snapws.v1.DiscardLostRequest
+	(*ListQuotasRequest)(nil),            // 76: snapws.v1.ListQuotasRequest
+	(*FindNamespaceRequest)(nil),         // 77: snapws.v1.FindNamespaceRequest
+	(*ListNamespacesRequest)(nil),        // 78: snapws.v1.ListNamespacesRequest
+	(*GetCellRecordRequest)(nil),         // 79: snapws.v1.GetCellRecordRequest
+	(*CreationSource)(nil),               // 80: snapws.v1.CreationSource
+	(*RemotePurge)(nil),                  // 81: snapws.v1.RemotePurge
+	(*ListCellsRequest)(nil),             // 82: snapws.v1.ListCellsRequest
+	(*RevokeIdentity)(nil),               // 83: snapws.v1.RevokeIdentity
+	(*PackedEntries)(nil),                // 84: snapws.v1.PackedEntries
+	(*PollChangesResponse)(nil),          // 85: snapws.v1.PollChangesResponse
+	(*ReadPathResponse)(nil),             // 86: snapws.v1.ReadPathResponse
+	(*ListCheckpointsResponse)(nil),      // 87: snapws.v1.ListCheckpointsResponse
+	(*FindCommittedChangesResponse)(nil), // 88: snapws.v1.FindCommittedChangesResponse
+	(*CheckCopyGroupsResponse)(nil),      // 89: snapws.v1.CheckCopyGroupsResponse
+	(*ListUsageResponse)(nil),            // 90: snapws.v1.ListUsageResponse
+	(*PurgePlan)(nil),                    // 91: snapws.v1.PurgePlan
+	(*PurgeResponse)(nil),                // 92: snapws.v1.PurgeResponse
+	(*ListCachePurgesResponse)(nil),      // 93: snapws.v1.ListCachePurgesResponse
+	(*CheckGenerationsResponse)(nil),     // 94: snapws.v1.CheckGenerationsResponse
+	(*DeclareOriginsResponse)(nil),       // 95: snapws.v1.DeclareOriginsResponse
+	(*ConfirmExecutorsResponse)(nil),     // 96: snapws.v1.ConfirmExecutorsResponse
+	(*DiscardLostResponse)(nil),          // 97: snapws.v1.DiscardLostResponse
+	(*ListQuotasResponse)(nil),           // 98: snapws.v1.ListQuotasResponse
+	(*FindNamespaceResponse)(nil),        // 99: snapws.v1.FindNamespaceResponse
+	(*ListNamespacesResponse)(nil),       // 100: snapws.v1.ListNamespacesResponse
+	(*CellRecord)(nil),                   // 101: snapws.v1.CellRecord
+	(*ListAncestorsResponse)(nil),        // 102: snapws.v1.ListAncestorsResponse
+	(*ListCellsResponse)(nil),            // 103: snapws.v1.ListCellsResponse
+	(*AddCellResponse)(nil),              // 104: snapws.v1.AddCellResponse
 }
 var file_storage_proto_depIdxs = []int32{
-	44, // 0: snapws.v1.ProposeRequest.command:type_name -> snapws.v1.Command
-	45, // 1: snapws.v1.ProposeResponse.result:type_name -> snapws.v1.Result
-	18, // 2: snapws.v1.ProposeResponse.catch_up:type_name -> snapws.v1.ManifestPage
-	19, // 3: snapws.v1.ReserveRequest.read:type_name -> snapws.v1.ReadEntriesRequest
-	6,  // 4: snapws.v1.ReserveRequest.append:type_name -> snapws.v1.PendingAppend
-	0,  // 5: snapws.v1.ReserveRequest.kind:type_name -> snapws.v1.ReservationKind
-	46, // 6: snapws.v1.ReserveRequest.globs:type_name -> snapws.v1.Precondition
-	45, // 7: snapws.v1.ReadHeadResponse.head:type_name -> snapws.v1.Result
-	18, // 8: snapws.v1.ReadHeadResponse.catch_up:type_name -> snapws.v1.ManifestPage
-	47, // 9: snapws.v1.ListWorkspacesResponse.workspaces:type_name -> snapws.v1.WorkspaceInfo
-	48, // 10: snapws.v1.ReadLogResponse.generations:type_name -> snapws.v1.GenerationInfo
-	49, // 11: snapws.v1.ManifestPage.entries:type_name -> snapws.v1.Entry
-	50, // 12: snapws.v1.ManifestPage.inline_chunks:type_name -> snapws.v1.InlineChunk
-	49, // 13: snapws.v1.HeadEntry.entry:type_name -> snapws.v1.Entry
-	42, // 14: snapws.v1.HeadEntry.labels:type_name -> snapws.v1.HeadEntry.LabelsEntry
-	20, // 15: snapws.v1.ReadEntriesResponse.entries:type_name -> snapws.v1.HeadEntry
-	50, // 16: snapws.v1.ReadEntriesResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
-	44, // 17: snapws.v1.LookupRequestRequest.command:type_name -> snapws.v1.Command
-	45, // 18: snapws.v1.LookupRequestResponse.result:type_name -> snapws.v1.Result
-	43, // 19: snapws.v1.OpenMountInfo.labels:type_name -> snapws.v1.OpenMountInfo.LabelsEntry
-	25, // 20: snapws.v1.ListOpenMountsResponse.mounts:type_name -> snapws.v1.OpenMountInfo
-	30, // 21: snapws.v1.ListContendedPathsResponse.paths:type_name -> snapws.v1.ContendedPath
-	51, // 22: snapws.v1.GetNodeStatusResponse.node:type_name -> snapws.v1.NodeStatus
-	52, // 23: snapws.v1.GetNodeStatusResponse.membership:type_name -> snapws.v1.Membership
-	53, // 24: snapws.v1.GetNodeStatusResponse.settings:type_name -> snapws.v1.MemberSettings
-	54, // 25: snapws.v1.AddMemberRequest.member:type_name -> snapws.v1.Member
-	52, // 26: snapws.v1.MembershipProgress.membership:type_name -> snapws.v1.Membership
-	1,  // 27: snapws.v1.StorageService.Propose:input_type -> snapws.v1.ProposeRequest
-	5,  // 28: snapws.v1.StorageService.Reserve:input_type -> snapws.v1.ReserveRequest
-	7,  // 29: snapws.v1.StorageService.ReleaseReservation:input_type -> snapws.v1.ReleaseReservationRequest
-	11, // 30: snapws.v1.StorageService.GetWorkspace:input_type -> snapws.v1.GetWorkspaceRequest
-	12, // 31: snapws.v1.StorageService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
-	14, // 32: snapws.v1.StorageService.ReadLog:input_type -> snapws.v1.ReadLogRequest
-	16, // 33: snapws.v1.StorageService.ReadManifest:input_type -> snapws.v1.ReadManifestRequest
-	17, // 34: snapws.v1.StorageService.ReadManifestPart:input_type -> snapws.v1.ReadManifestPartRequest
-	55, // 35: snapws.v1.StorageService.PollChanges:input_type -> snapws.v1.PollChangesRequest
-	56, // 36: snapws.v1.StorageService.ReadPath:input_type -> snapws.v1.ReadPathRequest
-	19, // 37: snapws.v1.StorageService.ReadEntries:input_type -> snapws.v1.ReadEntriesRequest
-	9,  // 38: snapws.v1.StorageService.ReadHead:input_type -> snapws.v1.ReadHeadRequest
-	22, // 39: snapws.v1.StorageService.LookupRequest:input_type -> snapws.v1.LookupRequestRequest
-	24, // 40: snapws.v1.StorageService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	3,  // 41: snapws.v1.StorageService.ListLostChunks:input_type -> snapws.v1.ListLostChunksRequest
-	57, // 42: snapws.v1.StorageService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
-	58, // 43: snapws.v1.StorageService.FindCommittedChanges:input_type -> snapws.v1.FindCommittedChangesRequest
-	29, // 44: snapws.v1.StorageService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
-	27, // 45: snapws.v1.StorageService.ReportInstance:input_type -> snapws.v1.ReportInstanceRequest
-	32, // 46: snapws.v1.StorageService.GetNodeStatus:input_type -> snapws.v1.GetNodeStatusRequest
-	59, // 47: snapws.v1.StorageService.ListUsage:input_type -> snapws.v1.ListUsageRequest
-	60, // 48: snapws.v1.StorageService.PlanPurge:input_type -> snapws.v1.PurgeRequest
-	61, // 49: snapws.v1.StorageService.ListContentHolders:input_type -> snapws.v1.ListContentHoldersRequest
-	62, // 50: snapws.v1.StorageService.ListPurges:input_type -> snapws.v1.ListPurgesRequest
-	34, // 51: snapws.v1.StorageService.Collect:input_type -> snapws.v1.CollectRequest
-	36, // 52: snapws.v1.StorageService.Verify:input_type -> snapws.v1.VerifyRequest
-	38, // 53: snapws.v1.StorageService.AddMember:input_type -> snapws.v1.AddMemberRequest
-	39, // 54: snapws.v1.StorageService.RemoveMember:input_type -> snapws.v1.RemoveMemberRequest
-	63, // 55: snapws.v1.StorageService.Revoke:input_type -> snapws.v1.RevokeIdentity
-	2,  // 56: snapws.v1.StorageService.Propose:output_type -> snapws.v1.ProposeResponse
-	21, // 57: snapws.v1.StorageService.Reserve:output_type -> snapws.v1.ReadEntriesResponse
-	8,  // 58: snapws.v1.StorageService.ReleaseReservation:output_type -> snapws.v1.ReleaseReservationResponse
-	47, // 59: snapws.v1.StorageService.GetWorkspace:output_type -> snapws.v1.WorkspaceInfo
-	13, // 60: snapws.v1.StorageService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	15, // 61: snapws.v1.StorageService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	18, // 62: snapws.v1.StorageService.ReadManifest:output_type -> snapws.v1.ManifestPage
-	64, // 63: snapws.v1.StorageService.ReadManifestPart:output_type -> snapws.v1.PackedEntries
-	65, // 64: snapws.v1.StorageService.PollChanges:output_type -> snapws.v1.PollChangesResponse
-	66, // 65: snapws.v1.StorageService.ReadPath:output_type -> snapws.v1.ReadPathResponse
-	21, // 66: snapws.v1.StorageService.ReadEntries:output_type -> snapws.v1.ReadEntriesResponse
-	10, // 67: snapws.v1.StorageService.ReadHead:output_type -> snapws.v1.ReadHeadResponse
-	23, // 68: snapws.v1.StorageService.LookupRequest:output_type -> snapws.v1.LookupRequestResponse
-	26, // 69: snapws.v1.StorageService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	4,  // 70: snapws.v1.StorageService.ListLostChunks:output_type -> snapws.v1.ListLostChunksResponse
-	67, // 71: snapws.v1.StorageService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
-	68, // 72: snapws.v1.StorageService.FindCommittedChanges:output_type -> snapws.v1.FindCommittedChangesResponse
-	31, // 73: snapws.v1.StorageService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
-	28, // 74: snapws.v1.StorageService.ReportInstance:output_type -> snapws.v1.ReportInstanceResponse
-	33, // 75: snapws.v1.StorageService.GetNodeStatus:output_type -> snapws.v1.GetNodeStatusResponse
-	69, // 76: snapws.v1.StorageService.ListUsage:output_type -> snapws.v1.ListUsageResponse
-	70, // 77: snapws.v1.StorageService.PlanPurge:output_type -> snapws.v1.PurgePlan
-	71, // 78: snapws.v1.StorageService.ListContentHolders:output_type -> snapws.v1.PurgeResponse
-	72, // 79: snapws.v1.StorageService.ListPurges:output_type -> snapws.v1.ListPurgesResponse
-	35, // 80: snapws.v1.StorageService.Collect:output_type -> snapws.v1.CollectResponse
-	37, // 81: snapws.v1.StorageService.Verify:output_type -> snapws.v1.VerifyResponse
-	41, // 82: snapws.v1.StorageService.AddMember:output_type -> snapws.v1.MembershipProgress
-	41, // 83: snapws.v1.StorageService.RemoveMember:output_type -> snapws.v1.MembershipProgress
-	40, // 84: snapws.v1.StorageService.Revoke:output_type -> snapws.v1.RevokeResponse
-	56, // [56:85] is the sub-list for method output_type
-	27, // [27:56] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	50,  // 0: snapws.v1.ProposeRequest.command:type_name -> snapws.v1.Command
+	51,  // 1: snapws.v1.ProposeResponse.result:type_name -> snapws.v1.Result
+	21,  // 2: snapws.v1.ProposeResponse.catch_up:type_name -> snapws.v1.ManifestPage
+	22,  // 3: snapws.v1.ReserveRequest.read:type_name -> snapws.v1.ReadEntriesRequest
+	6,   // 4: snapws.v1.ReserveRequest.append:type_name -> snapws.v1.PendingAppend
+	0,   // 5: snapws.v1.ReserveRequest.kind:type_name -> snapws.v1.ReservationKind
+	52,  // 6: snapws.v1.ReserveRequest.globs:type_name -> snapws.v1.Precondition
+	51,  // 7: snapws.v1.ReadHeadResponse.head:type_name -> snapws.v1.Result
+	21,  // 8: snapws.v1.ReadHeadResponse.catch_up:type_name -> snapws.v1.ManifestPage
+	13,  // 9: snapws.v1.ReadHeadTotalsResponse.heads:type_name -> snapws.v1.HeadTotals
+	47,  // 10: snapws.v1.ListWorkspacesRequest.labels:type_name -> snapws.v1.ListWorkspacesRequest.LabelsEntry
+	53,  // 11: snapws.v1.ListWorkspacesResponse.workspaces:type_name -> snapws.v1.WorkspaceInfo
+	54,  // 12: snapws.v1.ReadLogResponse.generations:type_name -> snapws.v1.GenerationInfo
+	55,  // 13: snapws.v1.ManifestPage.entries:type_name -> snapws.v1.Entry
+	56,  // 14: snapws.v1.ManifestPage.inline_chunks:type_name -> snapws.v1.InlineChunk
+	55,  // 15: snapws.v1.HeadEntry.entry:type_name -> snapws.v1.Entry
+	48,  // 16: snapws.v1.HeadEntry.labels:type_name -> snapws.v1.HeadEntry.LabelsEntry
+	23,  // 17: snapws.v1.ReadEntriesResponse.entries:type_name -> snapws.v1.HeadEntry
+	56,  // 18: snapws.v1.ReadEntriesResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
+	50,  // 19: snapws.v1.LookupRequestRequest.command:type_name -> snapws.v1.Command
+	51,  // 20: snapws.v1.LookupRequestResponse.result:type_name -> snapws.v1.Result
+	49,  // 21: snapws.v1.OpenMountInfo.labels:type_name -> snapws.v1.OpenMountInfo.LabelsEntry
+	28,  // 22: snapws.v1.ListOpenMountsResponse.mounts:type_name -> snapws.v1.OpenMountInfo
+	33,  // 23: snapws.v1.ListContendedPathsResponse.paths:type_name -> snapws.v1.ContendedPath
+	57,  // 24: snapws.v1.GetNodeStatusResponse.node:type_name -> snapws.v1.NodeStatus
+	58,  // 25: snapws.v1.GetNodeStatusResponse.membership:type_name -> snapws.v1.Membership
+	59,  // 26: snapws.v1.GetNodeStatusResponse.settings:type_name -> snapws.v1.MemberSettings
+	60,  // 27: snapws.v1.GetNodeStatusResponse.purge_counter:type_name -> snapws.v1.PurgeCounter
+	58,  // 28: snapws.v1.GetNodeStatusResponse.other_cells:type_name -> snapws.v1.Membership
+	61,  // 29: snapws.v1.AddMemberRequest.member:type_name -> snapws.v1.Member
+	58,  // 30: snapws.v1.MembershipProgress.membership:type_name -> snapws.v1.Membership
+	1,   // 31: snapws.v1.StorageService.Propose:input_type -> snapws.v1.ProposeRequest
+	5,   // 32: snapws.v1.StorageService.Reserve:input_type -> snapws.v1.ReserveRequest
+	7,   // 33: snapws.v1.StorageService.ReleaseReservation:input_type -> snapws.v1.ReleaseReservationRequest
+	14,  // 34: snapws.v1.StorageService.GetWorkspace:input_type -> snapws.v1.GetWorkspaceRequest
+	15,  // 35: snapws.v1.StorageService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
+	17,  // 36: snapws.v1.StorageService.ReadLog:input_type -> snapws.v1.ReadLogRequest
+	19,  // 37: snapws.v1.StorageService.ReadManifest:input_type -> snapws.v1.ReadManifestRequest
+	20,  // 38: snapws.v1.StorageService.ReadManifestPart:input_type -> snapws.v1.ReadManifestPartRequest
+	62,  // 39: snapws.v1.StorageService.PollChanges:input_type -> snapws.v1.PollChangesRequest
+	63,  // 40: snapws.v1.StorageService.ReadPath:input_type -> snapws.v1.ReadPathRequest
+	22,  // 41: snapws.v1.StorageService.ReadEntries:input_type -> snapws.v1.ReadEntriesRequest
+	9,   // 42: snapws.v1.StorageService.ReadHead:input_type -> snapws.v1.ReadHeadRequest
+	11,  // 43: snapws.v1.StorageService.ReadHeadTotals:input_type -> snapws.v1.ReadHeadTotalsRequest
+	25,  // 44: snapws.v1.StorageService.LookupRequest:input_type -> snapws.v1.LookupRequestRequest
+	27,  // 45: snapws.v1.StorageService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	3,   // 46: snapws.v1.StorageService.ListLostChunks:input_type -> snapws.v1.ListLostChunksRequest
+	64,  // 47: snapws.v1.StorageService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
+	65,  // 48: snapws.v1.StorageService.FindCommittedChanges:input_type -> snapws.v1.FindCommittedChangesRequest
+	66,  // 49: snapws.v1.StorageService.CheckCopyGroups:input_type -> snapws.v1.CheckCopyGroupsRequest
+	32,  // 50: snapws.v1.StorageService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
+	30,  // 51: snapws.v1.StorageService.ReportInstance:input_type -> snapws.v1.ReportInstanceRequest
+	35,  // 52: snapws.v1.StorageService.GetNodeStatus:input_type -> snapws.v1.GetNodeStatusRequest
+	37,  // 53: snapws.v1.StorageService.MeasureCapacity:input_type -> snapws.v1.MeasureCapacityRequest
+	67,  // 54: snapws.v1.StorageService.ListUsage:input_type -> snapws.v1.ListUsageRequest
+	68,  // 55: snapws.v1.StorageService.PlanPurge:input_type -> snapws.v1.PurgeRequest
+	69,  // 56: snapws.v1.StorageService.ListContentHolders:input_type -> snapws.v1.ListContentHoldersRequest
+	70,  // 57: snapws.v1.StorageService.GetPurgeCounter:input_type -> snapws.v1.GetPurgeCounterRequest
+	71,  // 58: snapws.v1.StorageService.ListCachePurges:input_type -> snapws.v1.ListCachePurgesRequest
+	72,  // 59: snapws.v1.StorageService.CheckGenerations:input_type -> snapws.v1.CheckGenerationsRequest
+	73,  // 60: snapws.v1.StorageService.SubmitOrigins:input_type -> snapws.v1.DeclareOriginsRequest
+	74,  // 61: snapws.v1.StorageService.SubmitExecutors:input_type -> snapws.v1.ConfirmExecutors
+	75,  // 62: snapws.v1.StorageService.DiscardLost:input_type -> snapws.v1.DiscardLostRequest
+	76,  // 63: snapws.v1.StorageService.ListQuotas:input_type -> snapws.v1.ListQuotasRequest
+	77,  // 64: snapws.v1.StorageService.FindNamespace:input_type -> snapws.v1.FindNamespaceRequest
+	78,  // 65: snapws.v1.StorageService.ListNamespaces:input_type -> snapws.v1.ListNamespacesRequest
+	79,  // 66: snapws.v1.StorageService.GetCellRecord:input_type -> snapws.v1.GetCellRecordRequest
+	80,  // 67: snapws.v1.StorageService.ListAncestors:input_type -> snapws.v1.CreationSource
+	81,  // 68: snapws.v1.StorageService.PlanRemotePurge:input_type -> snapws.v1.RemotePurge
+	82,  // 69: snapws.v1.StorageService.ListCells:input_type -> snapws.v1.ListCellsRequest
+	58,  // 70: snapws.v1.StorageService.AddCell:input_type -> snapws.v1.Membership
+	39,  // 71: snapws.v1.StorageService.Collect:input_type -> snapws.v1.CollectRequest
+	41,  // 72: snapws.v1.StorageService.Verify:input_type -> snapws.v1.VerifyRequest
+	43,  // 73: snapws.v1.StorageService.AddMember:input_type -> snapws.v1.AddMemberRequest
+	44,  // 74: snapws.v1.StorageService.RemoveMember:input_type -> snapws.v1.RemoveMemberRequest
+	83,  // 75: snapws.v1.StorageService.Revoke:input_type -> snapws.v1.RevokeIdentity
+	2,   // 76: snapws.v1.StorageService.Propose:output_type -> snapws.v1.ProposeResponse
+	24,  // 77: snapws.v1.StorageService.Reserve:output_type -> snapws.v1.ReadEntriesResponse
+	8,   // 78: snapws.v1.StorageService.ReleaseReservation:output_type -> snapws.v1.ReleaseReservationResponse
+	53,  // 79: snapws.v1.StorageService.GetWorkspace:output_type -> snapws.v1.WorkspaceInfo
+	16,  // 80: snapws.v1.StorageService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	18,  // 81: snapws.v1.StorageService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	21,  // 82: snapws.v1.StorageService.ReadManifest:output_type -> snapws.v1.ManifestPage
+	84,  // 83: snapws.v1.StorageService.ReadManifestPart:output_type -> snapws.v1.PackedEntries
+	85,  // 84: snapws.v1.StorageService.PollChanges:output_type -> snapws.v1.PollChangesResponse
+	86,  // 85: snapws.v1.StorageService.ReadPath:output_type -> snapws.v1.ReadPathResponse
+	24,  // 86: snapws.v1.StorageService.ReadEntries:output_type -> snapws.v1.ReadEntriesResponse
+	10,  // 87: snapws.v1.StorageService.ReadHead:output_type -> snapws.v1.ReadHeadResponse
+	12,  // 88: snapws.v1.StorageService.ReadHeadTotals:output_type -> snapws.v1.ReadHeadTotalsResponse
+	26,  // 89: snapws.v1.StorageService.LookupRequest:output_type -> snapws.v1.LookupRequestResponse
+	29,  // 90: snapws.v1.StorageService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	4,   // 91: snapws.v1.StorageService.ListLostChunks:output_type -> snapws.v1.ListLostChunksResponse
+	87,  // 92: snapws.v1.StorageService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
+	88,  // 93: snapws.v1.StorageService.FindCommittedChanges:output_type -> snapws.v1.FindCommittedChangesResponse
+	89,  // 94: snapws.v1.StorageService.CheckCopyGroups:output_type -> snapws.v1.CheckCopyGroupsResponse
+	34,  // 95: snapws.v1.StorageService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
+	31,  // 96: snapws.v1.StorageService.ReportInstance:output_type -> snapws.v1.ReportInstanceResponse
+	36,  // 97: snapws.v1.StorageService.GetNodeStatus:output_type -> snapws.v1.GetNodeStatusResponse
+	38,  // 98: snapws.v1.StorageService.MeasureCapacity:output_type -> snapws.v1.NodeCapacity
+	90,  // 99: snapws.v1.StorageService.ListUsage:output_type -> snapws.v1.ListUsageResponse
+	91,  // 100: snapws.v1.StorageService.PlanPurge:output_type -> snapws.v1.PurgePlan
+	92,  // 101: snapws.v1.StorageService.ListContentHolders:output_type -> snapws.v1.PurgeResponse
+	60,  // 102: snapws.v1.StorageService.GetPurgeCounter:output_type -> snapws.v1.PurgeCounter
+	93,  // 103: snapws.v1.StorageService.ListCachePurges:output_type -> snapws.v1.ListCachePurgesResponse
+	94,  // 104: snapws.v1.StorageService.CheckGenerations:output_type -> snapws.v1.CheckGenerationsResponse
+	95,  // 105: snapws.v1.StorageService.SubmitOrigins:output_type -> snapws.v1.DeclareOriginsResponse
+	96,  // 106: snapws.v1.StorageService.SubmitExecutors:output_type -> snapws.v1.ConfirmExecutorsResponse
+	97,  // 107: snapws.v1.StorageService.DiscardLost:output_type -> snapws.v1.DiscardLostResponse
+	98,  // 108: snapws.v1.StorageService.ListQuotas:output_type -> snapws.v1.ListQuotasResponse
+	99,  // 109: snapws.v1.StorageService.FindNamespace:output_type -> snapws.v1.FindNamespaceResponse
+	100, // 110: snapws.v1.StorageService.ListNamespaces:output_type -> snapws.v1.ListNamespacesResponse
+	101, // 111: snapws.v1.StorageService.GetCellRecord:output_type -> snapws.v1.CellRecord
+	102, // 112: snapws.v1.StorageService.ListAncestors:output_type -> snapws.v1.ListAncestorsResponse
+	91,  // 113: snapws.v1.StorageService.PlanRemotePurge:output_type -> snapws.v1.PurgePlan
+	103, // 114: snapws.v1.StorageService.ListCells:output_type -> snapws.v1.ListCellsResponse
+	104, // 115: snapws.v1.StorageService.AddCell:output_type -> snapws.v1.AddCellResponse
+	40,  // 116: snapws.v1.StorageService.Collect:output_type -> snapws.v1.CollectResponse
+	42,  // 117: snapws.v1.StorageService.Verify:output_type -> snapws.v1.VerifyResponse
+	46,  // 118: snapws.v1.StorageService.AddMember:output_type -> snapws.v1.MembershipProgress
+	46,  // 119: snapws.v1.StorageService.RemoveMember:output_type -> snapws.v1.MembershipProgress
+	45,  // 120: snapws.v1.StorageService.Revoke:output_type -> snapws.v1.RevokeResponse
+	76,  // [76:121] is the sub-list for method output_type
+	31,  // [31:76] is the sub-list for method input_type
+	31,  // [31:31] is the sub-list for extension type_name
+	31,  // [31:31] is the sub-list for extension extendee
+	0,   // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -2994,23 +3488,26 @@ func file_storage_proto_init() {
 	if File_storage_proto != nil {
 		return
 	}
+	file_ancestry_proto_init()
+	file_cell_proto_init()
 	file_checkpoint_proto_init()
 	file_cluster_proto_init()
 	file_command_proto_init()
 	file_common_proto_init()
 	file_purge_proto_init()
+	file_quota_proto_init()
 	file_files_proto_init()
 	file_state_proto_init()
 	file_usage_proto_init()
 	file_watch_proto_init()
-	file_storage_proto_msgTypes[31].OneofWrappers = []any{}
+	file_storage_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

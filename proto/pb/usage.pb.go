@@ -26,7 +26,9 @@ type ListUsageRequest struct {
 	// Empty for all workspaces.
 	Workspace string `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
 	// The last name of the previous page.
-	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Without workspace, lists only the names that start with it. Release 53cc2b5 ignores it.
+	Prefix        string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -71,6 +73,13 @@ func (x *ListUsageRequest) GetWorkspace() string {
 func (x *ListUsageRequest) GetAfter() string {
 	if x != nil {
 		return x.After
+	}
+	return ""
+}
+
+func (x *ListUsageRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
 	}
 	return ""
 }
@@ -128,11 +137,15 @@ func (x *ListUsageResponse) GetMore() bool {
 }
 
 type WorkspaceUsage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Workspace     string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
-	EntryCount    int64                  `protobuf:"varint,2,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
-	LogicalBytes  int64                  `protobuf:"varint,3,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
-	StoredBytes   int64                  `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Workspace    string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	EntryCount   int64                  `protobuf:"varint,2,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	LogicalBytes int64                  `protobuf:"varint,3,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	StoredBytes  int64                  `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// Since version 4. The stored bytes of its checkpoints.
+	CheckpointBytes int64 `protobuf:"varint,5,opt,name=checkpoint_bytes,json=checkpointBytes,proto3" json:"checkpoint_bytes,omitempty"`
+	// Since version 4. As in WorkspaceRecord.
+	MetadataBytes int64 `protobuf:"varint,6,opt,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +208,20 @@ func (x *WorkspaceUsage) GetStoredBytes() int64 {
 	return 0
 }
 
+func (x *WorkspaceUsage) GetCheckpointBytes() int64 {
+	if x != nil {
+		return x.CheckpointBytes
+	}
+	return 0
+}
+
+func (x *WorkspaceUsage) GetMetadataBytes() int64 {
+	if x != nil {
+		return x.MetadataBytes
+	}
+	return 0
+}
+
 type SetMaxBytes struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
@@ -252,21 +279,24 @@ var File_usage_proto protoreflect.FileDescriptor
 
 const file_usage_proto_rawDesc = "" +
 	"\n" +
-	"\vusage.proto\x12\tsnapws.v1\"F\n" +
+	"\vusage.proto\x12\tsnapws.v1\"^\n" +
 	"\x10ListUsageRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"b\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"b\n" +
 	"\x11ListUsageResponse\x129\n" +
 	"\n" +
 	"workspaces\x18\x01 \x03(\v2\x19.snapws.v1.WorkspaceUsageR\n" +
 	"workspaces\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x97\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xe9\x01\n" +
 	"\x0eWorkspaceUsage\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1f\n" +
 	"\ventry_count\x18\x02 \x01(\x03R\n" +
 	"entryCount\x12#\n" +
 	"\rlogical_bytes\x18\x03 \x01(\x03R\flogicalBytes\x12!\n" +
-	"\fstored_bytes\x18\x04 \x01(\x03R\vstoredBytes\"H\n" +
+	"\fstored_bytes\x18\x04 \x01(\x03R\vstoredBytes\x12)\n" +
+	"\x10checkpoint_bytes\x18\x05 \x01(\x03R\x0fcheckpointBytes\x12%\n" +
+	"\x0emetadata_bytes\x18\x06 \x01(\x03R\rmetadataBytes\"H\n" +
 	"\vSetMaxBytes\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytesB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"

@@ -30,7 +30,7 @@ func TestSecondRestoreOfABackupEndsWatchesAndListsItsPurges(t *testing.T) {
 		require.NoError(t, err)
 		testcluster.WaitUntil(t, "the purge has finished", func() bool {
 			result, err := executor.Client.Purge(ctx, "ws", head)
-			return err == nil && len(result.Remaining) == 0
+			return err == nil && len(result.Remaining) > 0 && result.Remaining[0].Kind == "unknown_executors"
 		})
 		self, err := identity.Load(executor.IdentityDirectory)
 		require.NoError(t, err)
@@ -40,18 +40,28 @@ func TestSecondRestoreOfABackupEndsWatchesAndListsItsPurges(t *testing.T) {
 		require.NoError(t, err)
 		return storage
 	}
-	listPurges := func(storage *storageclient.Client, request *pb.ListPurgesRequest) *pb.ListPurgesResponse {
-		response, err := storageclient.Read(ctx, storage, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.ListPurgesResponse, error) {
-			return api.ListPurges(ctx, request)
+	getCounter := func(storage *storageclient.Client) *pb.PurgeCounter {
+		counter, err := storageclient.Read(ctx, storage, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.PurgeCounter, error) {
+			return api.GetPurgeCounter(ctx, &pb.GetPurgeCounterRequest{})
 		})
 		require.NoError(t, err)
-		return response
+		return counter
 	}
-	first := listPurges(restoreAndPurge(), &pb.ListPurgesRequest{})
-	require.Len(t, first.Purges, 1)
-	second := restoreAndPurge()
-	_, err := second.PollChanges(ctx, first.Purges[0].WorkspaceId, 2, first.FenceIndex)
+	first, second := getCounter(restoreAndPurge()), restoreAndPurge()
+	listPurges := func(counter *pb.PurgeCounter) (*pb.ListCachePurgesResponse, error) {
+		return storageclient.Read(ctx, second, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.ListCachePurgesResponse, error) {
+			return api.ListCachePurges(ctx, &pb.ListCachePurgesRequest{Counter: counter})
+		})
+	}
+	workspace, err := storageclient.Read(ctx, second, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.WorkspaceInfo, error) {
+		return api.GetWorkspace(ctx, &pb.GetWorkspaceRequest{Workspace: "ws"})
+	})
+	require.NoError(t, err)
+	_, err = second.PollChanges(ctx, workspace.Id, 2, &first.FenceIndex)
 	assert.True(t, apierror.HasCode(err, apierror.BaseExpired), "%v", err)
-	afterIndex := max(first.LastIndex, listPurges(second, &pb.ListPurgesRequest{}).LastIndex)
-	assert.Len(t, listPurges(second, &pb.ListPurgesRequest{AfterIndex: afterIndex, FenceIndex: first.FenceIndex}).Purges, 1)
+	_, err = listPurges(first)
+	assert.True(t, apierror.HasCode(err, apierror.Conflict), "%v", err)
+	response, err := listPurges(getCounter(second))
+	require.NoError(t, err)
+	assert.Len(t, response.Purges, 1)
 }

@@ -35,11 +35,11 @@ func TestGenerationIDRefusesALostGeneration(t *testing.T) {
 	require.NoError(t, err)
 	retainedBase := client.PutOptions{BaseGeneration: 1, GenerationID: listing.GenerationID}
 	lostFlag := " --generation-id=" + putFile("file", "lost", retainedBase).GenerationID
-	putFile("other", "also-lost", client.PutOptions{BaseGeneration: 2})
+	putFile("other", "also-lost", testcluster.GetPutOptions(t, executor, "ws", 2))
 	cluster.DeclareLost()
 
 	replacementID := putFile("file", "acknowledged", retainedBase).GenerationID
-	checkOutput("watch ws --count=1 --after=3", `"base_expired"`) // A number above the head needs no ID.
+	checkOutput("watch ws --count=1 --after=3"+lostFlag, `"base_expired"`)
 	laterID := putFile("other", "later", client.PutOptions{BaseGeneration: 2, GenerationID: replacementID}).GenerationID
 	checkOutput("watch ws --count=1 --after=2"+lostFlag, `"base_expired"`)
 	checkOutput("put ws file --delete --base-generation=2"+lostFlag, `"base_expired"`)
@@ -70,8 +70,8 @@ func TestPutReturnsTheGenerationID(t *testing.T) {
 	}
 	options := client.PutOptions{BaseGeneration: 1, GenerationID: listing.GenerationID, RequestID: "key"}
 	checkPut(options)
-	checkPut(options)                              // It is replayed.
-	checkPut(client.PutOptions{BaseGeneration: 2}) // It changes nothing.
+	checkPut(options)                                         // It is replayed.
+	checkPut(testcluster.GetPutOptions(t, executor, "ws", 2)) // It changes nothing.
 	testcluster.WaitUntil(t, "generation 1 is collected", func() bool {
 		_, collectErr := executor.Collect(ctx, "")
 		_, err := executor.ListFiles(ctx, "ws", "", client.ListOptions{Generation: 1})

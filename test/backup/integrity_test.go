@@ -156,9 +156,9 @@ func TestDelayedBackupDoesNotDamageALaterOne(t *testing.T) {
 				t.Fatalf("the first backup ended without the delayed request: %v", err)
 			}
 			var second backup.Summary
+			replacePack(t, cluster)
 			testcluster.WaitUntil(t, "the second backup gets the hold", func() bool {
-				cluster.Storage[0].Restart()
-				replacePack(t, cluster)
+				cluster.Storage[0].Restart() // It forgets the first backup's hold until the next renewal, so no slow step may follow.
 				second, err = backup.Create(t.Context(), self, store, 1)
 				return !apierror.HasCode(err, apierror.Busy)
 			})

@@ -50,7 +50,8 @@ type lostFileFixture struct {
 }
 
 func (f lostFileFixture) putContent(workspace, path string) {
-	_, err := f.Executors[0].Client.Put(f.t.Context(), workspace, path, bytes.NewReader(f.content), client.PutOptions{BaseGeneration: 1})
+	_, err := f.Executors[0].Client.Put(f.t.Context(), workspace, path, bytes.NewReader(f.content),
+		testcluster.GetPutOptions(f.t, f.Executors[0].Client, workspace, 1))
 	require.NoError(f.t, err)
 }
 
@@ -69,7 +70,8 @@ func (f lostFileFixture) mountAndWrite(path string, generation uint64) (director
 
 // mountBehindLostFile returns a mount that has created "1", which its base lacks and the head has.
 func (f lostFileFixture) mountBehindLostFile() (directory string) {
-	f.runCommand("put", "ws", "1", "--delete", "--base-generation=1")
+	f.runCommand("put", "ws", "1", "--delete", "--base-generation=1",
+		"--generation-id", testcluster.GetGenerationID(f.t, f.Executors[0].Client, "ws", 1))
 	directory = f.mountAndWrite("1", 2)
 	_, err := f.Executors[0].Client.Restore(f.t.Context(), "ws", 1, client.RestoreOptions{})
 	require.NoError(f.t, err)
@@ -139,7 +141,8 @@ func TestWriteOfLostContentIsReadable(t *testing.T) {
 		{"put to the same path in a fork", "restore", "", func(f lostFileFixture) {
 			_, err := f.Executors[0].Client.Fork(f.t.Context(), "ws", "fork", client.ForkOptions{})
 			require.NoError(f.t, err)
-			_, err = f.Executors[0].Client.Put(f.t.Context(), "fork", "1", bytes.NewReader(f.content), client.PutOptions{BaseGeneration: 1})
+			_, err = f.Executors[0].Client.Put(f.t.Context(), "fork", "1", bytes.NewReader(f.content),
+				testcluster.GetPutOptions(f.t, f.Executors[0].Client, "fork", 1))
 			require.NoError(f.t, err)
 			f.requireReadable("fork", "1")
 		}},

@@ -12,23 +12,18 @@ import (
 
 func TestCollectedCommitIsReportedAsPossiblyLost(t *testing.T) {
 	t.Parallel()
-	f, ctx := newLostCommitFixture(t, testcluster.Config{StorageFlags: []string{"--retention=1s"}}), t.Context()
+	f := initLostCommitFixture(t, testcluster.Start(t, testcluster.Config{ExecutorCount: 2, StorageFlags: []string{"--retention=1s", "--lease-ttl=10s"}}))
 	directory := f.createMount()
 	f.commitScript(directory, "echo 1 >file")
 	f.stopSurvivor()
+	f.Executors[0].Stop() // Otherwise it readmits the mount before the collection.
 	f.DeclareLost()
-	f.Executors[0].Restart() // Its first renewal releases the fenced pin.
-	other := f.createMount()
-	f.commitScript(other, "echo 2 >file")
-	require.NoError(t, f.executor.Unmount(ctx, other, client.UnmountOptions{}))
-	testcluster.WaitUntil(t, "the mount's commit is collected", func() bool {
-		_, err := f.executor.Collect(ctx, "ws")
-		require.NoError(t, err)
-		_, exitCode := f.RunCLI(f.Executors[0], "cat", "ws", "file", "--generation", "2")
-		return exitCode != 0
-	})
-	expectedfailure.Run(t, "collected-commit-is-reported-as-possibly-lost", `cannot tell whether this mount's commit of the path was lost`, func() error {
-		_, err := f.executor.Rebase(ctx, directory, client.RebaseOptions{})
+	_, err := commitFile(t.Context(), f.Executors[1].Client, "ws", "file", []byte("2"))
+	require.NoError(t, err)
+	f.waitForCollection(f.Executors[1], "2")
+	f.Executors[0].Restart()
+	expectedfailure.Run(t, "collected-commit-is-reported-as-possibly-lost", `lacks a generation that the mount has read or committed`, func() error {
+		_, err := f.executor.Rebase(t.Context(), directory, client.RebaseOptions{})
 		return err
 	})
 }

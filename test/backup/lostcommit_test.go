@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -65,15 +66,21 @@ func (f *lostCommitFixture) stopSurvivor() {
 	f.Storage[0].Kill()
 }
 
-func (f *lostCommitFixture) listRebaseConflicts(directory string) (paths []string) {
-	_, err := f.executor.Rebase(f.t.Context(), directory, client.RebaseOptions{})
-	var failure *client.Error
-	require.ErrorAs(f.t, err, &failure)
-	require.ErrorContains(f.t, err, "compare both versions before choosing")
-	for _, conflict := range failure.Conflicts {
-		paths = append(paths, conflict.Path)
+// requireHistoryLost checks that only a fork can save the mount at directory, and that the fork has its files.
+func (f *lostCommitFixture) requireHistoryLost(directory string) {
+	f.t.Helper()
+	const listing = "find . | sort; grep -r . | sort"
+	ctx, expected, fork := f.t.Context(), f.runScript(directory, listing), "fork"+filepath.Base(directory)
+	for _, requestID := range []string{"", "key", "key"} {
+		_, err := f.executor.Commit(ctx, directory, client.CommitOptions{RequestID: requestID})
+		require.ErrorIs(f.t, err, client.ErrHistoryLost)
 	}
-	return paths
+	require.ErrorIs(f.t, f.executor.Unmount(ctx, directory, client.UnmountOptions{}), client.ErrHistoryLost)
+	_, err := f.executor.Rebase(ctx, directory, client.RebaseOptions{Ours: []string{"."}})
+	require.ErrorIs(f.t, err, client.ErrHistoryLost)
+	_, err = f.executor.Commit(ctx, directory, client.CommitOptions{ToFork: fork})
+	require.NoError(f.t, err)
+	require.Equal(f.t, expected, f.runScript(f.Mount(f.Executors[0], fork, client.MountOptions{}).Path, listing))
 }
 
 func TestMountKeepsTheFilesOfALostCommit(t *testing.T) {
@@ -84,33 +91,25 @@ func TestMountKeepsTheFilesOfALostCommit(t *testing.T) {
 		ctx, executor := t.Context(), f.executor
 		stored := f.createMount()
 		f.commitScript(stored, "mkdir deleted; echo 0 >deleted/file; echo 0 >log; echo 0 >reverted")
-		lost, merged := f.createMount(), f.createMount()
+		lost, merged, unaffected, conflicting := f.createMount(), f.createMount(), f.createMount(), f.createMount()
 		f.commitScript(lost, "echo 1 >reverted; echo 1 >stored")
 		f.stopSurvivor()
 		f.commitScript(lost, "rm -r deleted; mkdir new empty; echo 2 >new/kept; echo 2 >new/dropped; echo 0 >reverted; echo lost >>log")
 		f.commitScript(merged, "echo merged >>log")
+		reader := f.createMount()
 		f.DeclareLost()
 		f.commitScript(f.createMount(), "echo 3 >stored")
 
-		for _, directory := range []string{lost, merged} {
-			for _, requestID := range []string{"", "key", "key"} {
-				_, err := executor.Commit(ctx, directory, client.CommitOptions{RequestID: requestID})
-				require.ErrorIs(t, err, client.ErrBaseExpired)
-			}
-			require.ErrorIs(t, executor.Unmount(ctx, directory, client.UnmountOptions{}), client.ErrBaseExpired)
-			_, err := executor.Rebase(ctx, directory, client.RebaseOptions{Merge: client.MergeUnion})
-			require.ErrorIs(t, err, client.ErrConflict)
-		}
+		f.requireHistoryLost(lost)
+		f.requireHistoryLost(merged)
 		require.NoError(t, executor.Unmount(ctx, stored, client.UnmountOptions{}))
-
-		_, err := executor.Rebase(ctx, lost, client.RebaseOptions{Ours: []string{"."}, Theirs: []string{"log", "new/dropped"}})
-		require.NoError(t, err)
-		f.commitScript(lost, "true")
-		_, err = executor.Rebase(ctx, merged, client.RebaseOptions{Ours: []string{"log"}})
-		require.NoError(t, err)
-		f.commitScript(merged, "true")
-		require.Equal(t, "log:0\nlog:merged\nnew/kept:2\nreverted:0\nstored:3\n", f.runScript(f.createMount(), "test -d empty; test ! -e deleted; grep -r . | sort"))
-		require.NoError(t, executor.Unmount(ctx, lost, client.UnmountOptions{}))
+		require.NoError(t, executor.Unmount(ctx, lost, client.UnmountOptions{Discard: true}))
+		require.NoError(t, executor.Unmount(ctx, reader, client.UnmountOptions{}))
+		f.commitScript(unaffected, "echo unaffected >>log")
+		f.runScript(conflicting, "echo 4 >stored")
+		_, err := executor.Commit(ctx, conflicting, client.CommitOptions{})
+		require.ErrorIs(t, err, client.ErrConflict)
+		require.Equal(t, "deleted/file:0\nlog:0\nlog:unaffected\nreverted:1\nstored:3\n", f.runScript(f.createMount(), "grep -r . | sort"))
 	})
 }
 
@@ -130,9 +129,9 @@ func TestLostCommitsAreDistinguishedFromSurvivingOnes(t *testing.T) {
 	f.DeclareLost()
 	f.commitScript(f.createMount(), "echo 2 >directory/upstream")
 
-	assert.Equal(t, []string{"new"}, f.listRebaseConflicts(merged))
-	assert.Equal(t, []string{"resumed"}, f.listRebaseConflicts(resumed))
-	assert.Equal(t, []string{"directory", "directory/old", "directory/upstream"}, f.listRebaseConflicts(deleting))
+	for _, directory := range []string{merged, resumed, deleting} {
+		f.requireHistoryLost(directory)
+	}
 	_, err := f.executor.Rebase(ctx, resumedTwice, client.RebaseOptions{})
 	result, drainErr := f.executor.DrainWithCheckpoints(ctx, client.CheckpointOptions{})
 	var failedPaths []string
@@ -141,11 +140,11 @@ func TestLostCommitsAreDistinguishedFromSurvivingOnes(t *testing.T) {
 	}
 	assert.ElementsMatch(t, []string{merged, resumed, deleting}, failedPaths)
 	require.NoError(t, err)
-	require.ErrorIs(t, drainErr, client.ErrBaseExpired)
+	require.ErrorIs(t, drainErr, client.ErrHistoryLost)
 	require.Equal(t, "other\n", f.runScript(resumedTwice, "cat inherited"))
 }
 
-func TestLostCommitConflictsAfterALiveRebase(t *testing.T) {
+func TestLostCommitFencesAMountAfterALiveRebase(t *testing.T) {
 	t.Parallel()
 	cgroup := testcluster.NewCgroup(t, 0)
 	f := newLostCommitFixture(t, testcluster.Config{})
@@ -160,11 +159,7 @@ func TestLostCommitConflictsAfterALiveRebase(t *testing.T) {
 	f.Executors[0].Restart()
 	f.commitScript(f.createMount(), "echo 1 >unrelated")
 
-	require.Equal(t, []string{"log"}, f.listRebaseConflicts(directory))
-	_, err = f.executor.Rebase(t.Context(), directory, client.RebaseOptions{Ours: []string{"log"}})
-	require.NoError(t, err)
-	f.commitScript(directory, "true")
-	require.Equal(t, "0\nother\nlost\n", f.runScript(f.createMount(), "cat log"))
+	f.requireHistoryLost(directory)
 }
 
 func TestMountKeepsTheFilesOfALostCommitAfterARebase(t *testing.T) {
@@ -174,27 +169,21 @@ func TestMountKeepsTheFilesOfALostCommitAfterARebase(t *testing.T) {
 		f, ctx := newLostCommitFixture(t, testcluster.Config{Backend: backend}), t.Context()
 		stored, lost := f.createMount(), f.createMount()
 		f.commitScript(stored, "echo 0 >stored")
+		f.rebaseMount(stored, client.RebaseOptions{})
 		f.stopSurvivor()
 		f.commitScript(lost, "mkdir new; echo 1 >new/file")
-		for _, directory := range []string{stored, lost, lost} {
+		for _, directory := range []string{lost, lost} {
 			f.rebaseMount(directory, client.RebaseOptions{})
 		}
 		f.DeclareLost()
 		f.commitScript(f.createMount(), "echo 2 >other; echo 3 >stored")
 
-		_, err := f.executor.Commit(ctx, lost, client.CommitOptions{})
-		require.ErrorIs(t, err, client.ErrBaseExpired)
-		require.ErrorIs(t, f.executor.Unmount(ctx, lost, client.UnmountOptions{}), client.ErrBaseExpired)
+		f.requireHistoryLost(lost)
 		require.NoError(t, f.executor.Unmount(ctx, stored, client.UnmountOptions{}))
-		require.Equal(t, []string{"new", "new/file"}, f.listRebaseConflicts(lost))
-		f.rebaseMount(lost, client.RebaseOptions{Ours: []string{"."}})
-		f.commitScript(lost, "true")
-		require.Equal(t, "new/file:1\nother:2\nstored:3\n", f.runScript(f.createMount(), "grep -r . | sort"))
-		require.NoError(t, f.executor.Unmount(ctx, lost, client.UnmountOptions{}))
 	})
 }
 
-func TestResumedMountKeepsOnlyItsOwnLostPathsFromBeforeARebase(t *testing.T) {
+func TestResumedMountKeepsItsLostFilesFromBeforeARebase(t *testing.T) {
 	t.Parallel()
 	f := newLostCommitFixture(t, testcluster.Config{})
 	original := f.createMount()
@@ -208,9 +197,7 @@ func TestResumedMountKeepsOnlyItsOwnLostPathsFromBeforeARebase(t *testing.T) {
 	f.DeclareLost()
 	f.commitScript(f.createMount(), "echo 3 >other")
 
-	f.rebaseMount(resumed, client.RebaseOptions{Ours: []string{"."}})
-	f.commitScript(resumed, "true")
-	require.Equal(t, "last:2\nother:3\nparent/rebased:1\n", f.runScript(f.createMount(), "grep -r . | sort"))
+	f.requireHistoryLost(resumed)
 }
 
 func TestCollectedCommitsAfterAnEarlierLossAreNotLost(t *testing.T) {
@@ -243,4 +230,29 @@ func TestCollectedCommitsAfterAnEarlierLossAreNotLost(t *testing.T) {
 	for _, directory := range []string{committed, rebased} {
 		assert.NoError(t, f.executor.Unmount(ctx, directory, client.UnmountOptions{}))
 	}
+}
+
+func TestReadmittedMountRebasesAfterItsCommitIsCollected(t *testing.T) {
+	t.Parallel()
+	f, ctx := newLostCommitFixture(t, testcluster.Config{StorageFlags: []string{"--retention=1s"}}), t.Context()
+	directory := f.createMount()
+	f.commitScript(directory, "echo 1 >file")
+	f.stopSurvivor()
+	f.DeclareLost()
+	f.Executors[0].Restart() // Its first renewal releases the fenced pin.
+	other := f.createMount()
+	f.commitScript(directory, "true") // It has been readmitted now at the latest.
+	f.commitScript(other, "echo 2 >file")
+	require.NoError(t, f.executor.Unmount(ctx, other, client.UnmountOptions{}))
+	f.waitForCollection(f.Executors[0], "2")
+	f.rebaseMount(directory, client.RebaseOptions{})
+}
+
+func (f *lostCommitFixture) waitForCollection(executor *testcluster.Node, generation string) {
+	testcluster.WaitUntil(f.t, "the mount's commit is collected", func() bool {
+		_, err := executor.Client.Collect(f.t.Context(), "ws")
+		require.NoError(f.t, err)
+		_, exitCode := f.RunCLI(executor, "cat", "ws", "file", "--generation", generation)
+		return exitCode != 0
+	})
 }

@@ -32,34 +32,52 @@ func TestRepeatDoesNotReportALostOutcome(t *testing.T) {
 	t.Parallel()
 	f, ctx := newLostCommitFixture(t, testcluster.Config{}), t.Context()
 	stored := f.commitUnacknowledged("stored", &pb.CommitRequest{})
-	storedFork := f.commitUnacknowledged("file", &pb.CommitRequest{ToFork: "stored-fork"})
+	forks := map[string]string{}
+	commitToForks := func(names ...string) {
+		for _, name := range names {
+			forks[name] = f.commitUnacknowledged("file", &pb.CommitRequest{ToFork: name})
+		}
+	}
+	commitToForks("stored-fork", "deleted-fork")
 	f.stopSurvivor()
 	keyed := f.commitUnacknowledged("keyed", &pb.CommitRequest{RequestKey: "key"})
 	replayed := f.commitUnacknowledged("replayed", &pb.CommitRequest{RequestKey: "key"})
 	rebased := f.commitUnacknowledged("rebased", &pb.CommitRequest{RequestKey: "rebased"})
 	conditional := f.commitUnacknowledged("conditional", &pb.CommitRequest{RequireUnchanged: [][]byte{[]byte("other")}})
 	partial := f.commitUnacknowledged("partial", &pb.CommitRequest{RequestKey: "partial", Paths: [][]byte{[]byte("partial")}})
-	lostFork := f.commitUnacknowledged("file", &pb.CommitRequest{ToFork: "lost-fork"})
+	commitToForks("lost-fork", "reused-fork")
 	f.DeclareLost()
 	f.commitScript(f.createMount(), "echo 2 >other")
 
 	result, err := f.executor.Commit(ctx, stored, client.CommitOptions{})
 	require.NoError(t, err)
 	assert.Equal(t, []any{uint64(2), true}, []any{result.Generation, result.Changed})
-	_, err = f.executor.Commit(ctx, keyed, client.CommitOptions{RequestID: "key"})
-	require.ErrorIs(t, err, client.ErrBaseExpired)
-	_, err = f.executor.Commit(ctx, partial, client.CommitOptions{RequestID: "partial", Paths: []string{"partial"}})
-	require.ErrorIs(t, err, client.ErrBaseExpired)
-	_, err = f.executor.Commit(ctx, replayed, client.CommitOptions{RequestID: "key"})
-	require.ErrorContains(t, err, "may repeat that work")
-	f.rebaseMount(conditional, client.RebaseOptions{Ours: []string{"conditional"}})
-	_, err = f.executor.Commit(ctx, conditional, client.CommitOptions{RequireUnchanged: []string{"other"}})
-	require.ErrorIs(t, err, client.ErrConflict)
-	f.rebaseMount(rebased, client.RebaseOptions{Ours: []string{"rebased"}})
-	_, err = f.executor.Commit(ctx, rebased, client.CommitOptions{RequestID: "rebased"})
-	require.NoError(t, err)
-	assert.Equal(t, "other\nrebased\nstored\n", f.runScript(f.createMount(), "ls"))
-	for name, directory := range map[string]string{"stored-fork": storedFork, "lost-fork": lostFork} {
+	for directory, options := range map[string]client.CommitOptions{
+		keyed: {RequestID: "key"}, replayed: {RequestID: "key"}, rebased: {RequestID: "rebased"},
+		partial: {RequestID: "partial", Paths: []string{"partial"}}, conditional: {RequireUnchanged: []string{"other"}},
+	} {
+		if directory == rebased {
+			_, err = f.executor.Rebase(ctx, directory, client.RebaseOptions{})
+			require.ErrorIs(t, err, client.ErrHistoryLost)
+		}
+		_, err = f.executor.Commit(ctx, directory, options)
+		require.ErrorIs(t, err, client.ErrHistoryLost, "%+v", options)
+		require.NotContains(t, err.Error(), "was accepted")
+	}
+	assert.Equal(t, "other\nstored\n", f.runScript(f.createMount(), "ls"))
+	f.Create("reused-fork", "")
+	output, exitCode := f.RunCLI(f.Executors[0], "delete", "deleted-fork")
+	require.Zero(t, exitCode, output)
+	for name, directory := range forks {
+		if name != "stored-fork" {
+			for range 2 {
+				_, err = f.executor.Commit(ctx, directory, client.CommitOptions{ToFork: name})
+				require.ErrorIs(t, err, client.ErrNotFound, name)
+			}
+			_, exitCode := f.RunCLI(f.Executors[0], "cat", name, "file")
+			require.NotZero(t, exitCode, name)
+			name += "-2"
+		}
 		_, err = f.executor.Commit(ctx, directory, client.CommitOptions{ToFork: name})
 		require.NoError(t, err)
 		assert.Equal(t, "1\n", f.runScript(f.Mount(f.Executors[0], name, client.MountOptions{}).Path, "cat file"))

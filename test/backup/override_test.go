@@ -43,11 +43,11 @@ func TestMountFromBeforeAnOverrideCannotOverwriteACommit(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 2, generation)
 		for _, mount := range mounts {
-			require.ErrorIs(t, writeAndCommit(t, old, mount, "stale"), client.ErrBaseExpired)
+			require.ErrorIs(t, writeAndCommit(t, old, mount, "stale"), client.ErrHistoryLost)
 			_, err = old.Client.Commit(t.Context(), mount.Path, client.CommitOptions{Merge: client.MergeText})
-			require.ErrorIs(t, err, client.ErrBaseExpired)
+			require.ErrorIs(t, err, client.ErrHistoryLost)
 			_, err = old.Client.Rebase(t.Context(), mount.Path, client.RebaseOptions{})
-			require.ErrorIs(t, err, client.ErrConflict)
+			require.ErrorIs(t, err, client.ErrHistoryLost)
 			fork := "fork" + filepath.Base(mount.Path)
 			_, err = old.Client.Commit(t.Context(), mount.Path, client.CommitOptions{ToFork: fork})
 			require.NoError(t, err)
@@ -113,12 +113,13 @@ func TestWatchEndsAtAnOverride(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Config{ExecutorCount: 1})
 	executor := cluster.Executors[0].Client
 	cluster.Create("ws", "")
+	firstID := testcluster.GetGenerationID(t, cluster.Executors[0].Client, "ws", 1)
 	cluster.Storage[0].Restart() // It has caught up, so its log has the workspace.
 	cluster.Storage[0].Kill()
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
 	defer cancel()
 	startWatch := func() func() (client.WatchEvent, error, bool) {
-		next, stop := iter.Pull2(executor.Watch(ctx, "ws", client.WatchOptions{After: new(uint64(1))}))
+		next, stop := iter.Pull2(executor.Watch(ctx, "ws", client.WatchOptions{After: new(uint64(1)), GenerationID: firstID}))
 		t.Cleanup(stop)
 		return next
 	}
@@ -145,6 +146,7 @@ func TestWatchTakesNoFenceIndexFromAnEmptyNode(t *testing.T) {
 	t.Parallel()
 	source, location := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1}), t.TempDir()
 	source.Create("ws", "")
+	firstID := testcluster.GetGenerationID(t, source.Executors[0].Client, "ws", 1)
 	cluster := testcluster.Start(t, testcluster.Config{ExecutorCount: 1, BackupLocation: location, BackupName: createBackup(t, source, location).Name})
 	executor, emptied := cluster.Executors[0].Client, cluster.WaitForLeader()
 	_, err := commitFile(t.Context(), executor, "ws", "file", []byte("content"))
@@ -168,7 +170,7 @@ func TestWatchTakesNoFenceIndexFromAnEmptyNode(t *testing.T) {
 	earlierCount, result := countStatusRequests(), make(chan error, 1)
 	go func() {
 		for { // A watch that starts during an outage may give up.
-			for _, watchErr := range executor.Watch(t.Context(), "ws", client.WatchOptions{After: new(uint64(1))}) {
+			for _, watchErr := range executor.Watch(t.Context(), "ws", client.WatchOptions{After: new(uint64(1)), GenerationID: firstID}) {
 				if !errors.Is(watchErr, client.ErrUnavailable) || t.Context().Err() != nil {
 					result <- watchErr
 					return

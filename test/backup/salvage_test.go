@@ -91,7 +91,8 @@ func TestBackupKeepsTheIntactFramesOfADamagedPack(t *testing.T) {
 	require.Contains(t, output, summary.LostPacks[0])
 
 	// The loss ends with the last generation that needs the missing chunk.
-	output, exitCode = restored.RunCLI(restored.Executors[0], "put", "ws", "1", "--delete", "--base-generation=1")
+	output, exitCode = restored.RunCLI(restored.Executors[0], "put", "ws", "1", "--delete", "--base-generation=1",
+		"--generation-id", testcluster.GetGenerationID(t, restored.Executors[0].Client, "ws", 1))
 	require.Zero(t, exitCode, output)
 	testcluster.WaitUntil(t, "collection drops the lost part", func() bool {
 		_, _ = restored.Executors[0].Client.Purge(t.Context(), "ws", 2) // It is busy until the put has released its pin.

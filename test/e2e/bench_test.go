@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/dev/bench"
+	"github.com/quillfern/snapws/internal/dev/bench/jobs"
+	"github.com/quillfern/snapws/internal/dev/bench/scale"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -24,6 +27,25 @@ func TestBenchStartsItsOwnCluster(t *testing.T) {
 	require.True(t, report.OK)
 	require.Greater(t, report.Overhead.Count, 15)
 	require.Positive(t, report.Series[0].StorageMemoryBytes+report.Series[1].StorageMemoryBytes)
+}
+
+func TestScaleBenchPlaysEveryScenario(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Config{})
+	// The second call reuses the workspaces that the first has changed.
+	for _, scenarios := range [][]string{{"steady", "saturate", "burst", "append", "idle", "collect"}, {"saturate"}} {
+		output := testcluster.RunTool(t, testcluster.GetBinary(t), append([]string{
+			"bench", "scale", "--json", "--dir", cluster.Dev.Directory, "--executors", "4", "--workspaces", "6", "--family-size", "3", "--files", "5",
+			"--open-runs", "8", "--warmup", "0", "--duration", "300ms", "--rate", "50", "--concurrency", "4", "--burst-mounts", "20", "--appenders", "10",
+		}, scenarios...)...)
+		var report scale.Report
+		require.NoError(t, json.Unmarshal([]byte(output), &report))
+		require.True(t, report.OK)
+		require.Len(t, report.Phases, len(scenarios))
+		if len(scenarios) > 1 {
+			require.Equal(t, 20, report.Phases[2].Mount.Count)
+			require.Equal(t, 10, report.Phases[3].Commit.Count)
+		}
+	}
 }
 
 // findExecution returns the first execution for which isMatch holds.
@@ -100,4 +122,28 @@ func TestShardedBenchFindsWrongAnswers(t *testing.T) {
 	writeFile(t, mount.Path, "foreign", "no run wrote this")
 	commitMount(t, cluster.Executors[0], mount)
 	require.Contains(t, listViolations(func([]*bench.Record) {}), "P1: the head is generation")
+}
+
+func TestAgentJobsNeedARerunOnlyWithoutTheProfile(t *testing.T) {
+	testcluster.RequireIntegration(t)
+	if _, err := exec.LookPath("npm"); err != nil {
+		t.Skip("the generated repository needs npm")
+	}
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})
+	// These commands make the same kinds of outputs as npm's, at a fraction of its processor time.
+	runJobs := func(arguments ...string) (report jobs.Report) {
+		output, _ := cluster.RunCLI(cluster.Executors[0], append([]string{
+			"bench", "jobs", "--json", "--scratch-dir", t.TempDir(), "--build", "node tools/build", "--test", "NODE_V8_COVERAGE=coverage node tools/test",
+			"--install", "rm -rf node_modules; mkdir -p node_modules/library; cp vendor/library/0.cjs vendor/library/package.json node_modules/library",
+		}, arguments...)...)
+		require.NoError(t, json.Unmarshal([]byte(output), &report), output)
+		return report
+	}
+	report := runJobs("--jobs", "6")
+	require.Empty(t, report.Violations)
+	require.Equal(t, []any{true, 6}, []any{report.OK, report.FirstTryCount})
+
+	report = runJobs("--jobs", "2", "--profile", "")
+	require.Equal(t, []any{false, 2, 1}, []any{report.OK, report.SavedCount, report.FirstTryCount})
+	require.Contains(t, strings.Join(report.Violations, "\n"), "the checked-out branch")
 }

@@ -63,8 +63,9 @@ func TestMountHiddenFromItsCallerIsRefused(t *testing.T) {
 		for _, path := range []string{parent + "/run", parent} {
 			require.Contains(t, string(output), "has another directory at "+strconv.Quote(path))
 		}
-		require.Contains(t, string(output), "the mount is not visible here")
-		require.Contains(t, string(output), `has another directory at "`+parent+"/isolated/")
+		for _, name := range []string{"absent", "isolated"} {
+			require.Contains(t, string(output), `has another directory at "`+parent+"/"+name+"/snapws-runs-")
+		}
 		mounts, err := executor.Client.ListMounts(t.Context())
 		require.NoError(t, err)
 		require.Empty(t, mounts)

@@ -15,12 +15,17 @@ import (
 )
 
 // Run runs testCase, which returns nil if the behavior is correct. The test passes only if testCase returns an error that matches
-// the regular expression symptom, and the README's known issues link to journal/bugs/BUG.md. Assertions on t fail the test as usual.
+// the regular expression symptom, and the README's known issues or the limits in docs/concepts.md link to journal/bugs/BUG.md.
+// Assertions on t fail the test as usual.
 func Run(t testing.TB, bug, symptom string, testCase func() error) {
 	t.Helper()
 	readme, err := os.ReadFile(filepath.Join(testcluster.GetModuleRoot(t), "README.md"))
 	require.NoError(t, err)
-	require.NoError(t, checkListed(string(readme), bug))
+	concepts, err := os.ReadFile(filepath.Join(testcluster.GetModuleRoot(t), "docs/concepts.md"))
+	require.NoError(t, err)
+	if !strings.Contains(string(concepts), "(../journal/bugs/"+bug+".md)") {
+		require.NoError(t, checkListed(string(readme), bug))
+	}
 	caseErr := testCase()
 	require.NoError(t, checkSymptom(bug, regexp.MustCompile(symptom), caseErr))
 	t.Logf("expected failure, known bug %s: %v", bug, caseErr)

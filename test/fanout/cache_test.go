@@ -142,7 +142,9 @@ func TestRunningMountCommitsAfterTheCacheWasDeleted(t *testing.T) {
 			if isDown {
 				executor.Kill()
 			}
-			require.NoError(t, os.RemoveAll(filepath.Join(executor.DataDirectory, "cache")))
+			testcluster.WaitUntil(t, "the cache is deleted", func() bool { // A download can add a file during the deletion.
+				return os.RemoveAll(filepath.Join(executor.DataDirectory, "cache")) == nil
+			})
 			if isDown {
 				executor.Restart()
 			}

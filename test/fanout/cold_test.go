@@ -65,7 +65,7 @@ func BenchmarkColdMount(b *testing.B) {
 						executor.Restart()
 						b.StartTimer()
 						start := time.Now()
-						mount := cluster.Mount(executor, "ws", client.MountOptions{Lazy: !isComplete})
+						mount := cluster.Mount(executor, "ws", client.MountOptions{Complete: isComplete, Lazy: !isComplete})
 						mountTime += time.Since(start)
 						readFiles(b, mount.Path, reads.count, reads.threadCount)
 					}
@@ -90,7 +90,7 @@ func BenchmarkExecutorMemory(b *testing.B) {
 		require.NoError(b, os.RemoveAll(source))
 	}
 	mountOnce := func(workspace string) {
-		mount := cluster.Mount(executor, workspace, client.MountOptions{})
+		mount := cluster.Mount(executor, workspace, client.MountOptions{Complete: true})
 		require.NoError(b, executor.Client.Unmount(b.Context(), mount.Path, client.UnmountOptions{}))
 	}
 	mountOnce("large")

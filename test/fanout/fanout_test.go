@@ -3,12 +3,11 @@ package fanout
 
 import (
 	"context"
+	"errors"
 	"flag"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -78,7 +77,7 @@ func (f *fanOut) startMounts() (finish func(victims ...*testcluster.Node)) {
 	for index, executor := range f.executors {
 		f.paths[index] = f.cluster.NewPath()
 		mounts[index].Go(func() error {
-			_, err := executor.Client.Mount(ctx, "ws", f.paths[index], client.MountOptions{})
+			_, err := executor.Client.Mount(ctx, "ws", f.paths[index], client.MountOptions{Complete: true})
 			f.durations[index] = time.Since(start)
 			return err
 		})
@@ -231,19 +230,14 @@ func TestFaultsDuringATransferCostTimeOnly(t *testing.T) {
 }
 
 func TestPeerThatSendsWrongBytesCostsTimeOnly(t *testing.T) {
-	path := filepath.Join(testcluster.GetModuleRoot(t), "internal/executor/peer/server.go")
-	source, err := os.ReadFile(path)
-	require.NoError(t, err)
-	const statement = "frame.Index = uint32(index)"
-	require.Contains(t, string(source), statement)
-	patched := strings.Replace(string(source), statement,
-		statement+"\nif index == 9 { frame.Data = slices.Clone(frame.Data); frame.Data[len(frame.Data)/2] ^= 1 }", 1)
-	binary := testcluster.BuildPatchedBinary(t, map[string]string{path: patched})
-
 	f := startFanOut(t)
 	for _, executor := range f.executors[:3] {
-		executor.Argv[0] = binary
-		executor.Restart()
+		executor.HandleAt("peer.corrupt-frame", func(_ context.Context, frameIndex string) error {
+			if frameIndex == "9" {
+				return errors.New("injected")
+			}
+			return nil
+		})
 		_, err := executor.Client.Prefetch(t.Context(), "ws")
 		require.NoError(t, err)
 	}

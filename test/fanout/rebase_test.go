@@ -28,7 +28,7 @@ func TestRebasedMountLeavesRoomInASmallCache(t *testing.T) {
 			reader.Argv = append(reader.Argv, "--cache-size=20000000")
 			reader.Restart()
 			cluster.Create("ws", "")
-			rebased, written := cluster.Mount(reader, "ws", client.MountOptions{}), cluster.Mount(writer, "ws", client.MountOptions{})
+			rebased, written := cluster.Mount(reader, "ws", client.MountOptions{Complete: true}), cluster.Mount(writer, "ws", client.MountOptions{Complete: true})
 			random, content := rand.NewChaCha8([32]byte{}), make([]byte, test.fileBytes)
 			for index := range test.generationCount {
 				_, _ = random.Read(content) // It cannot fail.

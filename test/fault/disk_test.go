@@ -49,6 +49,7 @@ func attachFormattedDisk(t testing.TB, node *testcluster.Node, mountOptions stri
 	testcluster.RunTool(t, "mv", node.DataDirectory, d.mountPoint)
 	node.DataDirectory = filepath.Join(d.mountPoint, filepath.Base(node.DataDirectory))
 	node.SetFlag("--data-dir", node.DataDirectory)
+	node.UseDefaultPool()
 	d.syncFiles()
 	return d
 }

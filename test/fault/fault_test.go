@@ -17,34 +17,48 @@ var (
 	seed         = flag.Uint64("seed", 1, "seed of the faults and the workload")
 	duration     = flag.Duration("duration", 0, "inject longer faults, clock steps too, under more load and for at least this long")
 	faultCount   = flag.Int("faults", 16, "inject at least this many faults")
+	clockBinary  = flag.String("clock-binary", "", "with -duration, the executable that test/mutate built")
 	faultPattern = flag.String("only", "", "inject only the faults whose name matches this regular expression")
 )
+
+// clockVariable names the file from which the executable of -clock-binary reads the offset of its wall clock.
+const clockVariable = "SNAPWS_TEST_CLOCK_FILE"
 
 func TestMain(m *testing.M) { testcluster.RunInMountNamespace(m) }
 
 func selectFaults(t *testing.T, pattern string) []fault {
 	expression, err := regexp.Compile(pattern)
 	require.NoError(t, err)
-	kinds := slices.DeleteFunc(slices.Clone(faults), func(kind fault) bool { return !expression.MatchString(kind.name) })
+	kinds := slices.Clone(faults)
+	if *duration > 0 {
+		kinds = append(kinds, slowFaults...)
+	}
+	if pattern != "" || *duration > 0 {
+		kinds = append(kinds, slowExecutorFaults...)
+	}
+	kinds = slices.DeleteFunc(kinds, func(kind fault) bool { return !expression.MatchString(kind.name) })
 	require.NotEmpty(t, kinds, "no fault matches %q", pattern)
 	return kinds
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
 	config, maxHoldTime := suiteConfig{seed: *seed, workersPerExecutor: 3}, 1200*time.Millisecond
 	if *duration > 0 {
-		// The first build of this binary recompiles the standard library, which is too slow for the short run.
-		config.binary, config.hasClockSteps, config.workersPerExecutor, maxHoldTime = buildClockBinary(t), true, 5, 4*time.Second
+		require.NotEmpty(t, *clockBinary, "-duration needs -clock-binary PATH: build it with go run ./test/mutate -clock-binary PATH")
+		config.binary, config.hasClockSteps, config.workersPerExecutor, maxHoldTime = *clockBinary, true, 5, 4*time.Second
 	}
 	s := startSuite(t, config)
 	s.startFileWorkers()
 	s.startJobWorkers()
+	s.startTransactionWorkers()
 	s.waitForRecovery()
 	s.waitForFileCalls()
 	deadline := time.Now().Add(*duration)
 	s.injectFaults(selectFaults(t, *faultPattern), maxHoldTime, func() bool { return s.countFaults() >= *faultCount && time.Now().After(deadline) })
 	require.NoError(t, s.checkHistory())
 	s.checkJobs()
+	s.checkTransactions()
 	s.checkStorage()
 	if testcluster.HasPrivilege() && os.Getenv("SNAPWS_TEST_BINARY") == "" {
 		for _, executor := range s.cluster.Executors[:2] {

@@ -71,10 +71,10 @@ func (s *suite) chooseZone() []*node {
 	return slices.DeleteFunc(s.cluster.ListNodes(), func(n *node) bool { return n.Zone != zone })
 }
 
-// findLeader returns the leader if it is known, and else a random storage node.
+// findLeader returns the leader of a random cell if it is known, and else a random storage node.
 func (s *suite) findLeader() []*node {
 	fallback := s.chooseSome(s.cluster.Storage, 1)
-	if leader := s.cluster.FindLeader(s.t.Context()); leader != nil {
+	if leader := s.cluster.FindCellLeader(s.t.Context(), *fallback[0].Cell); leader != nil {
 		return []*node{leader}
 	}
 	return fallback
@@ -203,7 +203,7 @@ func (s *suite) dropReplies() func() {
 
 // claimForDataLoss claims one of nodes, unless more than a minority would then lack data. The promises assume that.
 func (s *suite) claimForDataLoss(nodes []*node) *node {
-	isExhausted := len(s.lossyNodes) >= (len(s.cluster.Storage)-1)/2
+	isExhausted := len(s.lossyNodes) >= (len(s.cluster.Storage)/len(s.cluster.Dev.ListCells())-1)/2
 	claimed := s.claimSome(slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return isExhausted && !s.lossyNodes[n] }), 1)
 	if claimed == nil {
 		return nil
@@ -222,9 +222,7 @@ func (s *suite) replaceDisk(n *node, isOld bool) {
 	if n.Wipe(); isOld {
 		n.RestoreDisk(getBackupPath(n))
 	}
-	if d := s.disks[n]; d != nil {
-		d.syncFiles()
-	}
+	s.syncRestoredFiles(n)
 }
 
 func (s *suite) replaceStorageDisk(isOld bool) func() {
@@ -319,4 +317,11 @@ func (s *suite) stepClock() func() {
 		setOffset(n, offsets[s.random.IntN(len(offsets))])
 	}
 	return forEach(nodes, func(n *node) { setOffset(n, 0) })
+}
+
+// syncRestoredFiles keeps a later power loss from truncating the test's own copy, which would be one more lost disk than the test declares.
+func (s *suite) syncRestoredFiles(n *node) {
+	if d := s.disks[n]; d != nil {
+		d.syncFiles()
+	}
 }

@@ -17,14 +17,14 @@ func (s *suite) startFileWorkers() {
 			return &workload.Driver{History: s.history, Executor: s.executors[executor], Random: random, NewPath: s.cluster.NewPath, CallTimeouts: timeouts}
 		}
 		s.startWorker(newDriver(0, callTimeouts), func(ctx context.Context, driver *workload.Driver) {
-			if workspace := workspaces[driver.Random.IntN(2)]; driver.Random.IntN(6) == 0 {
+			if workspace := s.workspaces[driver.Random.IntN(2)]; driver.Random.IntN(6) == 0 {
 				driver.PlayPutDirectoryRun(ctx, workspace)
 			} else {
 				driver.PlayFileCalls(ctx, workspace)
 			}
 		})
 		s.startWorker(newDriver(1, []time.Duration{time.Second, 4 * time.Second}), func(ctx context.Context, driver *workload.Driver) {
-			driver.PlayWatch(ctx, workspaces[driver.Random.IntN(len(workspaces))])
+			driver.PlayWatch(ctx, s.workspaces[driver.Random.IntN(len(s.workspaces))])
 		})
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestWholeGitIndexIsNotTakenForTorn(t *testing.T) {
+func TestSavedGitIndexIsNoChangeAfterAPowerLoss(t *testing.T) {
 	for _, variant := range []string{testcluster.Overlay, testcluster.Copy} {
 		t.Run(variant, func(t *testing.T) {
 			f := newDiskFixture(t, variant, "ext4")
@@ -19,14 +19,15 @@ func TestWholeGitIndexIsNotTakenForTorn(t *testing.T) {
 			f.runScript(path, "sync -f .")
 			f.cutPower()
 			f.reboot()
-			_, err = f.commit(path)
+			status, err := f.executor.Client.GetStatus(t.Context(), path)
 			require.NoError(t, err)
+			require.Empty(t, status.Changes)
+			f.commitTornFiles(path)
 
 			f.runScript(path, "dd if=/dev/zero of=.git/index bs=4096 seek=1 count=1 conv=notrunc status=none; sync -f .")
 			f.cutPower()
 			f.reboot()
-			_, err = f.commit(path)
-			require.ErrorContains(t, err, `".git/index" may be incomplete`)
+			f.requireFenced(path)
 		})
 	}
 }

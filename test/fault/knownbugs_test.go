@@ -22,7 +22,7 @@ func TestCleanRebootRefusesAFileThatOutlivedTheExecutor(t *testing.T) {
 	f.executor.Kill()
 	f.runScript(path, ": >edited; sync -f .")
 	f.reboot()
-	expectedfailure.Run(t, "check-for-torn-files-refuses-too-much", `^base_damaged: "edited" may be incomplete`, func() error {
+	expectedfailure.Run(t, "check-for-torn-files-refuses-too-much", `^base_damaged: .* is fenced`, func() error {
 		if _, err := f.commit(path); err != nil {
 			return fmt.Errorf("%w: %w", client.GetCode(err), err)
 		}

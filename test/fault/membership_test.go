@@ -24,6 +24,7 @@ var maxStorageCount = flag.Int("grow-to", 9, "number of storage nodes at the pea
 
 // The cluster grows from 3 nodes to -grow-to and shrinks to 3, one node at a time. The founders leave first.
 func TestPromisesHoldWhileTheClusterGrowsAndShrinks(t *testing.T) {
+	t.Parallel()
 	s := startSuite(t, suiteConfig{seed: *seed, workersPerExecutor: 1, storageCount: 3})
 	s.waitForRecovery()
 	for len(s.cluster.Storage) < *maxStorageCount {

@@ -1,11 +1,14 @@
 package fault
 
 import (
+	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -44,11 +47,10 @@ func TestMountPointDeniesAccessBeforeTheExecutorStarts(t *testing.T) {
 			require.ErrorIs(t, listAsOwner(name), fs.ErrPermission, name)
 		}
 		f.executor.Restart()
-		_, err = f.executor.Client.Rebase(t.Context(), parent+"/rebased", client.RebaseOptions{})
+		_, err = f.executor.Client.Rebase(t.Context(), parent+"/rebased", client.RebaseOptions{AcceptTornFiles: true})
 		require.NoError(t, err)
 		for _, name := range names {
-			_, err := f.commit(filepath.Join(parent, name))
-			require.NoError(t, err)
+			f.commitTornFiles(filepath.Join(parent, name))
 			require.NoError(t, listAsOwner(name))
 		}
 	}
@@ -107,4 +109,35 @@ func TestMountRestoresTheModeOfAnotherUsersMountPoint(t *testing.T) {
 	length, err := unix.Listxattr(parent+"/shared", nil)
 	require.NoError(t, err)
 	require.Zero(t, length)
+}
+
+// Before Linux 6.5, a rebase unmounts the old overlay before it mounts the new one.
+func TestMountPointDeniesWritesDuringARebaseOnAnOlderKernel(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can mount for another owner")
+	}
+	t.Parallel()
+	const userID, unknownFlag = 54321, 1 << 30
+	overrides := map[string]int64{"overlay.move-beneath-flag": unknownFlag}
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Overlay, Overrides: overrides})
+	executor, parent := cluster.Executors[0], cluster.NewDirectory()
+	cluster.Create("ws", "")
+	testcluster.RunTool(t, "sh", "-ec", `cd "$0"; chmod 755 .; mkdir run; chown 54321 run`, parent)
+	_, err := executor.Client.Mount(t.Context(), "ws", parent+"/run", client.MountOptions{Owner: &client.Owner{UID: userID, GID: userID}})
+	require.NoError(t, err)
+	testcluster.RunTool(t, "touch", parent+"/run/own")
+	root, err := os.OpenRoot(parent)
+	require.NoError(t, err)
+	defer root.Close()
+	upstream := cluster.Mount(executor, "ws", client.MountOptions{})
+	testcluster.RunTool(t, "touch", upstream.Path+"/upstream")
+	requireCommit(t, executor, upstream)
+	moves := executor.HandleAt("overlay.before-move", func(context.Context, string) error {
+		assert.Error(t, snapshot.RunAs(snapshot.Credentials{UID: userID, GID: userID}, func() error { return root.Mkdir("run/lost", 0o755) }))
+		return nil
+	})
+	_, err = executor.Client.Rebase(t.Context(), parent+"/run", client.RebaseOptions{})
+	require.NoError(t, err)
+	require.Equal(t, 2, moves.GetHitCount())
+	require.Equal(t, "own\nupstream", strings.TrimSpace(testcluster.RunTool(t, "ls", parent+"/run")))
 }

@@ -1,17 +1,20 @@
 package fault
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/platform/pidfile"
 	"github.com/quillfern/snapws/test/testcluster"
@@ -21,6 +24,8 @@ type link struct{ from, to *testcluster.Node }
 
 // maxSmallPacketBytes is the most that a link passes in one read while it drops large packets.
 const maxSmallPacketBytes = 1000
+
+const relayBufferBytes = 64 << 10
 
 // network puts a TCP proxy in front of each node, and needs no privilege.
 //
@@ -34,8 +39,13 @@ type network struct {
 	// The counts are of the active faults, which may overlap.
 	blockCounts, largeBlockCounts map[link]int
 	dropCounts                    map[*testcluster.Node]int
-	isClosed                      bool
-	relays                        sync.WaitGroup
+	// rateLimits has the nodes whose links are slow, and delay applies to every link.
+	rateLimits map[*testcluster.Node]*rate.Limiter
+	delay      time.Duration
+	// latency applies to every link for good, once it is set.
+	latency  atomic.Int64
+	isClosed bool
+	relays   sync.WaitGroup
 
 	// owners maps the targets of the nodes' file descriptors, as of scanTime, to the nodes.
 	scanMutex sync.Mutex
@@ -46,6 +56,7 @@ type network struct {
 // newNetwork must be called before the cluster's nodes start.
 func newNetwork(t testing.TB, cluster *testcluster.Cluster) *network {
 	n := &network{t: t, blockCounts: map[link]int{}, largeBlockCounts: map[link]int{}, dropCounts: map[*testcluster.Node]int{}}
+	n.rateLimits = map[*testcluster.Node]*rate.Limiter{}
 	n.changed = sync.NewCond(&n.mutex)
 	t.Cleanup(func() {
 		n.update(func() { n.isClosed = true })
@@ -127,6 +138,31 @@ func (n *network) dropReplies(server *testcluster.Node) (heal func()) {
 	return func() { n.update(func() { n.dropCounts[server]-- }) }
 }
 
+// limitRate limits what node sends and receives together to bytesPerSecond.
+func (n *network) limitRate(node *testcluster.Node, bytesPerSecond rate.Limit) (heal func()) {
+	n.update(func() { n.rateLimits[node] = rate.NewLimiter(bytesPerSecond, relayBufferBytes) })
+	return func() { n.update(func() { delete(n.rateLimits, node) }) }
+}
+
+// delayLinks holds the bytes of each read for delay, and reads no more meanwhile. So it also limits a connection to relayBufferBytes per delay.
+func (n *network) delayLinks(delay time.Duration) (heal func()) {
+	n.update(func() { n.delay = delay })
+	return func() { n.update(func() { n.delay = 0 }) }
+}
+
+// getTransferTime reserves byteCount of the rate limits of direction.
+func (n *network) getTransferTime(direction link, byteCount int) time.Duration {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	duration := n.delay
+	for _, node := range []*testcluster.Node{direction.from, direction.to} {
+		if limiter := n.rateLimits[node]; limiter != nil {
+			duration += limiter.ReserveN(time.Now(), byteCount).Delay()
+		}
+	}
+	return duration
+}
+
 // waitForLink returns whether bytes may pass, once the link is not blocked.
 func (n *network) waitForLink(direction link, byteCount int, isReply bool) bool {
 	n.mutex.Lock()
@@ -153,8 +189,13 @@ func (n *network) relayConnection(front net.Conn, server *testcluster.Node, back
 	ended := make(chan struct{}, 2)
 	copyBytes := func(from, to net.Conn, direction link, isReply bool) {
 		defer func() { ended <- struct{}{} }()
-		for buffer := make([]byte, 64<<10); ; {
+		for buffer := make([]byte, relayBufferBytes); ; {
 			count, readErr := from.Read(buffer)
+			if latency := time.Duration(n.latency.Load()); latency > 0 && readErr == nil {
+				copyWithLatency(from, to, buffer[:count], latency)
+				return
+			}
+			time.Sleep(n.getTransferTime(direction, count))
 			if !n.waitForLink(direction, count, isReply) {
 				return
 			}
@@ -172,6 +213,32 @@ func (n *network) relayConnection(front net.Conn, server *testcluster.Node, back
 	front.Close()
 	back.Close()
 	directions.Wait()
+}
+
+// copyWithLatency delivers first and each later read after latency, with any number of them in flight. No other fault applies.
+func copyWithLatency(from, to net.Conn, first []byte, latency time.Duration) {
+	type packet struct {
+		data    []byte
+		dueTime time.Time
+	}
+	packets := make(chan packet, 1024)
+	packets <- packet{first, time.Now().Add(latency)}
+	go func() {
+		defer close(packets)
+		for buffer := make([]byte, relayBufferBytes); ; {
+			count, err := from.Read(buffer)
+			if err != nil {
+				return
+			}
+			packets <- packet{bytes.Clone(buffer[:count]), time.Now().Add(latency)}
+		}
+	}()
+	for next := range packets {
+		time.Sleep(time.Until(next.dueTime))
+		if _, err := to.Write(next.data); err != nil {
+			from.Close()
+		}
+	}
 }
 
 // findSource returns the node whose process holds the other end of connection, or nil.

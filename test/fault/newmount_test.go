@@ -1,12 +1,16 @@
 package fault
 
 import (
+	"context"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/testcluster"
 )
 
 func TestAcknowledgedMountSurvivesAPowerLoss(t *testing.T) {
@@ -21,4 +25,24 @@ func TestAcknowledgedMountSurvivesAPowerLoss(t *testing.T) {
 			require.Contains(f.t, f.runScript(mount.Path, "cat kept/file"), "old")
 		}
 	})
+}
+
+// The first sync persists the mount's record while that still says that the mount is pending. The run's own sync persists only the pool.
+func TestMountThatWasSyncedWhilePendingSurvivesAPowerLoss(t *testing.T) {
+	for _, fileSystem := range []string{"ext4", "xfs", "btrfs"} {
+		t.Run(fileSystem, func(t *testing.T) {
+			f := newDiskFixture(t, testcluster.Overlay, fileSystem)
+			point := f.executor.HandleAt("overlay.publish", func(context.Context, string) error {
+				assert.NoError(t, exec.Command("sync", "--file-system", f.disk.mountPoint).Run())
+				return nil
+			})
+			path := f.mountOnDisk("run")
+			require.Equal(t, 1, point.GetHitCount())
+			f.runScript(path, "echo work >added; sync added .")
+			f.cutPower()
+			f.reboot()
+			f.commitTornFiles(path)
+			require.Equal(t, "work\n", f.runScript(f.mountHead(), "cat added"))
+		})
+	}
 }

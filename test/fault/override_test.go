@@ -35,8 +35,9 @@ type appendLoad struct {
 	laterLines []string
 }
 
-// commitLine fails the test if a mount from before the override commits after it.
-func (l *appendLoad) commitLine(executor *client.Client, mount client.Mount, isMountEarlier bool) error {
+// commitLine fails the test if a mount from before the override commits after it, unless it has shown the very generation that its commit replaces.
+// It updates mount.GenerationID.
+func (l *appendLoad) commitLine(executor *client.Client, mount *client.Mount, isMountEarlier bool) error {
 	path, line := filepath.Join(mount.Path, "lines"), rand.Text()
 	content, err := os.ReadFile(path)
 	assert.NoError(l.t, err)
@@ -44,10 +45,16 @@ func (l *appendLoad) commitLine(executor *client.Client, mount client.Mount, isM
 	ctx, cancel := context.WithTimeout(context.Background(), testcluster.WaitTimeout)
 	defer cancel()
 	isCommitLater := l.isOverridden.Load()
-	if _, err = executor.Commit(ctx, mount.Path, client.CommitOptions{}); err != nil {
+	result, err := executor.Commit(ctx, mount.Path, client.CommitOptions{})
+	if err != nil {
 		return err
 	}
-	assert.False(l.t, isMountEarlier && isCommitLater, "a mount from before the override committed after it")
+	if isMountEarlier && isCommitLater {
+		replaced, err := executor.ListFiles(ctx, "ws", "", client.ListOptions{Generation: result.Generation - 1})
+		assert.NoError(l.t, err)
+		assert.Equal(l.t, mount.GenerationID, replaced.GenerationID, "a mount from before the override committed onto another history")
+	}
+	mount.GenerationID = result.GenerationID
 	if l.commitCount.Add(1); isCommitLater {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -60,7 +67,7 @@ func (l *appendLoad) runWorker(executor *client.Client) {
 	for !l.isStopping.Load() {
 		ctx, cancel := context.WithTimeout(context.Background(), testcluster.WaitTimeout)
 		if mount, err := executor.Mount(ctx, "ws", l.cluster.NewPath(), client.MountOptions{}); err == nil {
-			for isEarlier := !l.isOverridden.Load(); !l.isStopping.Load() && l.commitLine(executor, mount, isEarlier) == nil; {
+			for isEarlier := !l.isOverridden.Load(); !l.isStopping.Load() && l.commitLine(executor, &mount, isEarlier) == nil; {
 				time.Sleep(20 * time.Millisecond)
 			}
 			_ = executor.Unmount(ctx, mount.Path, client.UnmountOptions{Discard: true}) // The cluster's clean-up removes it otherwise.
@@ -115,6 +122,7 @@ func TestOverrideUnderLoadLosesNoLaterCommit(t *testing.T) {
 		n.Restart()
 	}
 	load.waitForCommits()
+	ofLostGeneration := cluster.Mount(cluster.Executors[0], "ws", client.MountOptions{})
 
 	for _, n := range cluster.Storage {
 		n.Kill()
@@ -130,7 +138,8 @@ func TestOverrideUnderLoadLosesNoLaterCommit(t *testing.T) {
 		n.Start()
 	}
 	load.waitForCommits()
-	require.ErrorIs(t, load.commitLine(cluster.Executors[0].Client, idle, true), client.ErrBaseExpired)
+	require.ErrorIs(t, load.commitLine(cluster.Executors[0].Client, &idle, true), client.ErrConflict)
+	require.ErrorIs(t, load.commitLine(cluster.Executors[0].Client, &ofLostGeneration, true), client.ErrHistoryLost)
 
 	expected := load.listLaterLines()
 	loop := startBackupLoop(t, cluster, true, func() map[string]uint64 { return nil })

@@ -63,6 +63,7 @@ func TestRunsAreSavedDuringPartialFailures(t *testing.T) {
 }
 
 func TestPromisesHoldWhileExecutorsCannotReachTheLeader(t *testing.T) {
+	t.Parallel()
 	s := startSuite(t, suiteConfig{seed: *seed, workersPerExecutor: 2})
 	s.waitForRecovery()
 	for range 2 {

@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,7 +19,7 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-// unlimitedOverlay is the overlay backend without volumes.
+// unlimitedOverlay is the overlay backend without a size limit.
 const unlimitedOverlay = "unlimited"
 
 // diskFixture is a cluster whose first executor has its data directory and its mounts on a disk of its own.
@@ -32,6 +31,10 @@ type diskFixture struct {
 }
 
 func newDiskFixture(t *testing.T, variant, fileSystem string) *diskFixture {
+	return newDiskFixtureWithBinary(t, variant, fileSystem, "")
+}
+
+func newDiskFixtureWithBinary(t *testing.T, variant, fileSystem, binary string) *diskFixture {
 	testcluster.RequirePrivilege(t)
 	if _, err := exec.LookPath("mkfs." + fileSystem); err != nil {
 		t.Skip(err)
@@ -44,7 +47,7 @@ func newDiskFixture(t *testing.T, variant, fileSystem string) *diskFixture {
 	testcluster.RunTool(t, "truncate", "--size=1G", formattedImage)
 	testcluster.RunTool(t, "mkfs."+fileSystem, "-q", formattedImage)
 	t.Parallel()
-	config := testcluster.Config{StorageCount: 1, Backend: variant}
+	config := testcluster.Config{StorageCount: 1, Backend: variant, Binary: binary}
 	if variant == unlimitedOverlay {
 		config.Backend, config.ExecutorFlags = testcluster.Overlay, []string{"--mount-size-limit=none"}
 	}
@@ -115,9 +118,7 @@ func TestPowerLossKeepsTheFilesOfACommit(t *testing.T) {
 			require.NoError(f.t, err)
 			f.cutPower()
 			f.reboot()
-			result, err := f.commit(path)
-			require.NoError(f.t, err)
-			require.Equal(f.t, saved.Generation, result.Generation)
+			require.Equal(f.t, saved.Generation, f.commitTornFiles(path).Generation)
 			f.runScript(path, "diff -r . "+f.mountHead())
 		}
 	})
@@ -156,10 +157,8 @@ func TestPowerLossUnderLoadUndoesNoCommit(t *testing.T) {
 		runs.Wait()
 		f.reboot()
 		for _, path := range paths {
-			// The files of the unacknowledged step may be incomplete.
-			if _, err := f.commit(path); !errors.Is(err, client.ErrBaseDamaged) || !strings.Contains(err.Error(), "incomplete") {
-				require.NoError(f.t, err)
-			}
+			_, _ = f.commit(path) // It reports a pending commit, if there is one.
+			f.requireFenced(path)
 		}
 		head := f.mountHead()
 		for run := range paths {
@@ -179,59 +178,49 @@ func TestNewCopyHasNoChangesAfterAPowerLoss(t *testing.T) {
 	f.runScript(f.disk.mountPoint, "touch other; sync other") // This commits the journal, which has the copy's inodes.
 	f.cutPower()
 	f.reboot()
-	result, err := f.commit(path)
-	require.NoError(t, err)
-	require.False(t, result.Changed)
+	require.False(t, f.commitTornFiles(path).Changed)
 }
 
 // The disk is a sparse image whose own file system is full for one writeback, like a thin volume.
 func TestFailedWritebackIsNeverCommitted(t *testing.T) {
-	for _, variant := range []string{unlimitedOverlay, testcluster.Copy} {
-		t.Run(variant, func(t *testing.T) {
-			f := newDiskFixture(t, variant, "ext4")
-			thin := f.attachThinDisk()
-			mount, err := f.executor.Client.Mount(t.Context(), "ws", filepath.Join(thin.mountPoint, "run"), client.MountOptions{})
-			require.NoError(t, err)
-			thin.syncFiles()
-			f.runScript(mount.Path, "fallocate --length=1M edited; yes | head -c 1M | dd of=edited conv=notrunc status=none")
-			f.failWriteback(thin, []string{"--file-system", thin.mountPoint}, mount.Path+"/edited")
-			// Another program has seen the error, and the kernel reports it to no later process.
-			for range 2 {
-				f.executor.Stop()
-				f.executor.Restart()
-				_, err = f.commit(mount.Path)
-				require.ErrorIs(t, err, client.ErrBaseDamaged)
-			}
-			mounts, err := f.executor.Client.ListMounts(t.Context())
-			require.NoError(t, err)
-			require.Contains(t, mounts[0].Problem, "writes to the mount were lost")
-			require.ErrorIs(t, f.executor.Client.Unmount(t.Context(), mount.Path, client.UnmountOptions{}), client.ErrBaseDamaged)
-			require.NoError(t, f.executor.Client.Unmount(t.Context(), mount.Path, client.UnmountOptions{Discard: true}))
-		})
+	f := newDiskFixture(t, testcluster.Copy, "ext4")
+	thin := f.attachThinDisk()
+	mount, err := f.executor.Client.Mount(t.Context(), "ws", filepath.Join(thin.mountPoint, "run"), client.MountOptions{})
+	require.NoError(t, err)
+	thin.syncFiles()
+	f.runScript(mount.Path, "fallocate --length=1M edited; yes | head -c 1M | dd of=edited conv=notrunc status=none")
+	f.failWriteback(thin, []string{"--file-system", thin.mountPoint}, mount.Path+"/edited")
+	// Another program has seen the error, and the kernel reports it to no later process.
+	for range 2 {
+		f.executor.Stop()
+		f.executor.Restart()
+		_, err = f.commit(mount.Path)
+		require.ErrorIs(t, err, client.ErrBaseDamaged)
 	}
+	mounts, err := f.executor.Client.ListMounts(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, mounts[0].Problem, "writes to the mount were lost")
+	require.ErrorIs(t, f.executor.Client.Unmount(t.Context(), mount.Path, client.UnmountOptions{}), client.ErrBaseDamaged)
+	require.NoError(t, f.executor.Client.Unmount(t.Context(), mount.Path, client.UnmountOptions{Discard: true}))
 }
 
 // The file's own fsync has seen the error, and no syncfs has.
 func TestWritebackErrorBelongsToTheMountsThatWereOpen(t *testing.T) {
-	for _, variant := range []string{unlimitedOverlay, testcluster.Copy} {
-		t.Run(variant, func(t *testing.T) {
-			f := newDiskFixture(t, variant, "ext4")
-			thin := f.attachThinDisk()
-			loseWrite := func(directory string) {
-				f.runScript(directory, "fallocate --length=1M lost; yes | head -c 1M | dd of=lost conv=notrunc status=none")
-				f.failWriteback(thin, []string{directory + "/lost"}, directory+"/lost")
-			}
-			loseWrite(thin.mountPoint)
-			mount, err := f.executor.Client.Mount(t.Context(), "ws", filepath.Join(thin.mountPoint, "run"), client.MountOptions{})
-			require.NoError(t, err)
-			f.runScript(mount.Path, "seq 300 | xargs touch") // So many files take a syncfs.
-			_, err = f.commit(mount.Path)
-			require.NoError(t, err)
-			loseWrite(mount.Path)
-			_, err = f.commit(mount.Path)
-			require.ErrorIs(t, err, client.ErrBaseDamaged)
-		})
+	f := newDiskFixture(t, testcluster.Copy, "ext4")
+	thin := f.attachThinDisk()
+	loseWrite := func(directory string) {
+		f.runScript(directory, "fallocate --length=1M lost; yes | head -c 1M | dd of=lost conv=notrunc status=none")
+		f.failWriteback(thin, []string{directory + "/lost"}, directory+"/lost")
 	}
+	loseWrite(thin.mountPoint)
+	mount, err := f.executor.Client.Mount(t.Context(), "ws", filepath.Join(thin.mountPoint, "run"), client.MountOptions{})
+	require.NoError(t, err)
+	f.runScript(mount.Path, "seq 300 | xargs touch") // So many files take a syncfs.
+	_, err = f.commit(mount.Path)
+	require.NoError(t, err)
+	loseWrite(mount.Path)
+	_, err = f.commit(mount.Path)
+	require.ErrorIs(t, err, client.ErrBaseDamaged)
 }
 
 // attachThinDisk moves the executor to a disk whose image is on f.disk.
@@ -287,6 +276,12 @@ func TestCopyFromAnOlderDiskCannotCommit(t *testing.T) {
 
 func TestOlderDataDirectoryDoesNotHideADeletion(t *testing.T) {
 	t.Parallel()
+	t.Run("file", func(t *testing.T) { testDeletionAfterOlderDataDirectory(t, "touch") })
+	t.Run("empty directory", func(t *testing.T) { testDeletionAfterOlderDataDirectory(t, "mkdir") })
+}
+
+func testDeletionAfterOlderDataDirectory(t *testing.T, createCommand string) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Copy})
 	executor, backup := cluster.Executors[0], cluster.NewPath()
 	cluster.Create("ws", "")
@@ -294,7 +289,7 @@ func TestOlderDataDirectoryDoesNotHideADeletion(t *testing.T) {
 	executor.Stop()
 	executor.SaveDisk(backup)
 	executor.Restart()
-	require.NoError(t, os.WriteFile(mount.Path+"/added", nil, 0o644))
+	testcluster.RunTool(t, createCommand, mount.Path+"/added")
 	requireCommit(t, executor, mount)
 	executor.Wipe()
 	executor.RestoreDisk(backup)
@@ -309,6 +304,7 @@ func TestOlderDataDirectoryDoesNotHideADeletion(t *testing.T) {
 		_, err = executor.Client.Rebase(t.Context(), mount.Path, options)
 		require.ErrorIs(t, err, client.ErrConflict)
 		require.NoFileExists(t, mount.Path+"/added")
+		require.NoDirExists(t, mount.Path+"/added")
 	}
 	_, err = executor.Client.Rebase(t.Context(), mount.Path, client.RebaseOptions{Theirs: []string{"added"}})
 	require.NoError(t, err)
@@ -323,7 +319,7 @@ func TestFailedWritebackOfTheCacheReachesNoNewMount(t *testing.T) {
 	_, err := f.Executors[1].Client.Create(t.Context(), "large", client.CreateOptions{From: source})
 	require.NoError(t, err)
 	thin := f.attachThinDisk()
-	f.Mount(f.executor, "large", client.MountOptions{ReadOnly: true})
+	f.Mount(f.executor, "large", client.MountOptions{ReadOnly: true, Complete: true})
 	segments, err := filepath.Glob(f.executor.DataDirectory + "/cache/*/*.segment")
 	require.NoError(t, err)
 	f.failWriteback(thin, []string{"--file-system", thin.mountPoint}, segments...)
@@ -339,20 +335,16 @@ func TestEditThatAPowerLossToreIsNotCommitted(t *testing.T) {
 		f.runScript(path, "echo new >temporary; mv temporary edited; echo more >>kept/file; touch other; sync other")
 		f.cutPower()
 		f.reboot()
-		// The empty file "other" refuses a whole commit, whatever the check makes of the edits. So each edit is also committed alone.
 		for _, paths := range [][]string{nil, {"edited"}, {"kept/file"}} {
-			if _, err := f.executor.Client.Commit(f.t.Context(), path, client.CommitOptions{Paths: paths}); err != nil || paths == nil {
-				require.ErrorIs(f.t, err, client.ErrBaseDamaged)
-			}
+			_, err := f.executor.Client.Commit(f.t.Context(), path, client.CommitOptions{Paths: paths})
+			require.ErrorIs(f.t, err, client.ErrBaseDamaged)
 		}
 		head := f.mountHead()
-		require.Contains(f.t, []string{"old\n", "new\n"}, f.runScript(head, "cat edited"))
-		require.Contains(f.t, []string{"old\n", "old\nmore\n"}, f.runScript(head, "cat kept/file"))
+		require.Equal(f.t, "old\nold\n", f.runScript(head, "cat edited kept/file"))
 		f.executor.Kill()
 		f.executor.Restart()
-		f.runScript(path, "touch -a edited kept/file temporary other")
-		_, err := f.commit(path)
-		require.NoError(f.t, err)
+		f.requireFenced(path)
+		f.commitTornFiles(path)
 	})
 }
 
@@ -368,8 +360,7 @@ func TestNewMountCommitsASyncedFileAfterAPowerLoss(t *testing.T) {
 			f.runScript(path, fmt.Sprintf("echo work >%[1]s; sync %[1]s .", name))
 			f.cutPower()
 			f.reboot()
-			_, err = f.commit(path)
-			require.NoError(f.t, err)
+			f.commitTornFiles(path)
 			f.runScript(head, "echo work >"+name+"; diff -r . "+f.mountHead())
 		}
 	})
@@ -384,8 +375,7 @@ func TestNewCopyKeepsAnOverwriteAfterFdatasync(t *testing.T) {
 			f.runScript(path, "echo new | dd of=edited conv=notrunc,fdatasync status=none")
 			f.cutPower()
 			f.reboot()
-			_, err := f.commit(path)
-			require.NoError(t, err)
+			f.commitTornFiles(path)
 			require.Equal(t, "new\n", f.runScript(f.mountHead(), "cat edited"))
 		})
 	}

@@ -112,6 +112,7 @@ func (s *suite) readAcknowledgedGenerations() map[string]uint64 {
 
 // Backups run throughout, while a node joins and another leaves, packs rot, and data directories are replaced by old copies.
 func TestBackupsRestoreUnderFaultsAndMembershipChanges(t *testing.T) {
+	t.Parallel()
 	s := startSuite(t, suiteConfig{seed: *seed, workersPerExecutor: 1})
 	s.waitForRecovery()
 	loop := startBackupLoop(t, s.cluster, false, s.readAcknowledgedGenerations)
@@ -140,7 +141,7 @@ func TestBackupsRestoreUnderFaultsAndMembershipChanges(t *testing.T) {
 		History: s.history, Executor: &workload.Executor{Name: "restored", Client: executor}, Random: rand.New(rand.NewPCG(*seed, 1)),
 		NewPath: restored.NewPath, CallTimeouts: []time.Duration{testcluster.WaitTimeout},
 	}
-	for _, workspace := range workspaces {
+	for _, workspace := range s.workspaces {
 		entries, err := executor.ReadLog(t.Context(), workspace, client.LogOptions{})
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, entries[0].Generation, taken.minGenerations[workspace])

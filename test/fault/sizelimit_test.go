@@ -38,7 +38,11 @@ func startOnSmallDisk(t *testing.T, backend string) (*testcluster.Cluster, *node
 	return cluster, executor, d
 }
 
-// fillFile writes until that fails with ENOSPC, and checks that all that was accepted reaches the disk.
+func isSpaceError(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// fillFile writes until that fails for lack of space, and checks that all that was accepted reaches the disk.
 func fillFile(t *testing.T, path string) (byteCount int64) {
 	file, err := os.Create(path)
 	if err == nil {
@@ -48,7 +52,7 @@ func fillFile(t *testing.T, path string) (byteCount int64) {
 		}
 		assert.NoError(t, file.Sync())
 	}
-	assert.ErrorIs(t, err, syscall.ENOSPC)
+	assert.True(t, isSpaceError(err), err)
 	return byteCount
 }
 
@@ -69,11 +73,11 @@ func requireFilled(t *testing.T, path string, expectedSize int64) {
 	}
 }
 
-// fillInodes creates empty files until that fails with ENOSPC.
+// fillInodes creates empty files until that fails for lack of space.
 func fillInodes(t *testing.T, directory string) (fileCount int) {
 	for ; fileCount < 100_000; fileCount++ {
 		if err := os.WriteFile(filepath.Join(directory, "empty"+strconv.Itoa(fileCount)), nil, 0o644); err != nil {
-			require.ErrorIs(t, err, syscall.ENOSPC)
+			require.True(t, isSpaceError(err), err)
 			return fileCount
 		}
 	}
@@ -113,12 +117,8 @@ func TestRunsTogetherLeaveTheReserve(t *testing.T) {
 			}
 			if stop != nil {
 				stop(executor)
+				require.Less(t, getFreeBytes(t, d.mountPoint), int64(smallDiskBytes/4), "the pool covers the rest")
 			}
-			unassignedBytes := getFreeBytes(t, d.mountPoint)
-			for _, mount := range mounts {
-				unassignedBytes -= getFreeBytes(t, mount.Path)
-			}
-			require.Less(t, unassignedBytes, int64(smallDiskBytes/4), "the shares cover the rest")
 			var writers sync.WaitGroup
 			for index, mount := range mounts {
 				writers.Go(func() { byteCounts[index] = fillFile(t, fmt.Sprint(mount.Path, "/large", index)) })
@@ -126,15 +126,17 @@ func TestRunsTogetherLeaveTheReserve(t *testing.T) {
 			writers.Wait()
 			maxFreeBytes := int64(smallDiskBytes / 4)
 			if stop == nil {
-				// A running executor gives a run that was refused early a new share of what slower runs have left.
-				// Beside its reserve of 48 MiB, it withholds the metadata of each volume that has been synced, which is below 10 MiB.
-				maxFreeBytes = int64(48+10*len(mounts)) << 20
-				for round := range 4 {
+				// The reserve is 48 MiB, and the pool grows in steps of 16 MiB.
+				maxFreeBytes = (48 + 16 + 16) << 20
+				round := 0
+				testcluster.WaitUntil(t, "the pool has grown up to the reserve", func() bool {
+					round++
 					for index, mount := range mounts {
 						writers.Go(func() { fillFile(t, fmt.Sprint(mount.Path, "/rest", index, "-", round)) })
 					}
 					writers.Wait()
-				}
+					return getFreeBytes(t, d.mountPoint) < maxFreeBytes
+				})
 			}
 			require.Greater(t, getFreeBytes(t, d.mountPoint), int64(32<<20))
 			require.Less(t, getFreeBytes(t, d.mountPoint), maxFreeBytes, "the runs could use the rest")
@@ -161,10 +163,11 @@ func TestSizeLimitHoldsThroughRebaseRestartAndPowerLoss(t *testing.T) {
 	require.NoError(t, err)
 
 	executor.Kill()
-	fileCount := fillInodes(t, mount.Path)
-	require.NoError(t, os.Remove(mount.Path+"/empty0"))
+	require.NoError(t, errors.Join(os.WriteFile(mount.Path+"/first", nil, 0o644), os.WriteFile(mount.Path+"/second", nil, 0o644)))
 	byteCount := fillFile(t, mount.Path+"/large")
-	require.InEpsilon(t, sizeLimit, byteCount, 0.03)
+	require.InDelta(t, sizeLimit+128<<10, byteCount, 128<<10, "the quota has a margin of 256 KiB")
+	require.Less(t, fillInodes(t, mount.Path), 1000, "inodes count against the same limit")
+	require.NoError(t, os.Remove(mount.Path+"/first"))
 	executor.Restart()
 	require.Zero(t, fillFile(t, mount.Path+"/more"))
 
@@ -175,19 +178,17 @@ func TestSizeLimitHoldsThroughRebaseRestartAndPowerLoss(t *testing.T) {
 	executor.Restart()
 	requireFilled(t, mount.Path+"/large", byteCount)
 	require.Zero(t, fillFile(t, mount.Path+"/more"))
-	require.NoError(t, os.Remove(mount.Path+"/empty1"), "the overlay is writable")
+	require.NoError(t, os.Remove(mount.Path+"/second"), "the overlay is writable")
 	_, err = executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
 	require.ErrorIs(t, err, client.ErrBaseDamaged)
-	require.ErrorContains(t, err, `"empty10" may be incomplete`)
 	_, err = executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{AcceptTornFiles: true})
 	require.NoError(t, err)
 	saved := cluster.Mount(executor, "ws", client.MountOptions{})
 	requireFilled(t, saved.Path+"/large", byteCount)
-	require.FileExists(t, fmt.Sprint(saved.Path, "/empty", fileCount-1))
 	testcluster.RunTool(t, "diff", "-r", mount.Path, saved.Path)
 }
 
-// Another program fills the disk while the executor is down. A light run loses nothing, and a run that did lose writes cannot commit.
+// Another program fills the disk while the executor is down. No run loses a write.
 func TestDiskThatAnotherProgramFills(t *testing.T) {
 	cluster, executor, d := startOnSmallDisk(t, testcluster.Overlay)
 	light, heavy := cluster.Mount(executor, "ws", client.MountOptions{}), cluster.Mount(executor, "ws", client.MountOptions{})
@@ -202,21 +203,22 @@ func TestDiskThatAnotherProgramFills(t *testing.T) {
 		return errors.Join(err, file.Sync(), file.Close())
 	}
 	require.NoError(t, writeAndSync(light.Path+"/small", content[:1<<20]))
-	require.Error(t, writeAndSync(heavy.Path+"/large", content))
+	require.NoError(t, writeAndSync(heavy.Path+"/large", content))
 	executor.Restart()
 	_, err := executor.Client.Mount(t.Context(), "ws", cluster.NewPath(), client.MountOptions{})
 	require.ErrorIs(t, err, client.ErrNoSpace)
 	heal()
-	_, err = executor.Client.Commit(t.Context(), heavy.Path, client.CommitOptions{})
-	require.ErrorContains(t, err, "writes to the mount were lost")
-	require.NoError(t, executor.Client.Unmount(t.Context(), heavy.Path, client.UnmountOptions{Discard: true}))
+	requireCommit(t, executor, heavy)
 	requireCommit(t, executor, light)
-	saved, err := os.ReadFile(cluster.Mount(executor, "ws", client.MountOptions{}).Path + "/small")
-	require.NoError(t, err)
-	require.True(t, bytes.Equal(content[:1<<20], saved))
+	head := cluster.Mount(executor, "ws", client.MountOptions{})
+	for name, expected := range map[string][]byte{"small": content[:1<<20], "large": content} {
+		saved, err := os.ReadFile(filepath.Join(head.Path, name))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, saved), name)
+	}
 }
 
-// The disk has room for the second workspace only until the run's dirty pages are written.
+// The second workspace leaves the disk less free space than the run's dirty pages need.
 func TestCacheLeavesRoomForAcceptedWrites(t *testing.T) {
 	cluster, executor, d := startOnSmallDisk(t, testcluster.Overlay)
 	source, content := cluster.NewDirectory(), make([]byte, 150<<20)
@@ -233,10 +235,12 @@ func TestCacheLeavesRoomForAcceptedWrites(t *testing.T) {
 	testcluster.RunTool(t, "fallocate", "--length", fmt.Sprint(int64(status.Bavail)*status.Bsize-180<<20), filepath.Join(d.mountPoint, "ballast"))
 	data := bytes.Repeat(fillBlock, 56<<20/len(fillBlock))
 	require.NoError(t, os.WriteFile(mount.Path+"/dirty", data, 0o644))
-	_, err := executor.Client.Mount(t.Context(), "large", cluster.NewPath(), client.MountOptions{})
-	require.ErrorIs(t, err, client.ErrNoSpace)
+	_, err := executor.Client.Mount(t.Context(), "large", cluster.NewPath(), client.MountOptions{Complete: true})
+	require.NoError(t, err)
 	testcluster.RunTool(t, "sync", mount.Path+"/dirty")
 	requireFilled(t, mount.Path+"/dirty", int64(len(data)))
+	require.NoError(t, os.Remove(filepath.Join(d.mountPoint, "ballast")))
+	d.syncFiles()
 	requireCommit(t, executor, mount)
 }
 
@@ -244,7 +248,8 @@ func TestExecutorStartsWithoutFreeInodes(t *testing.T) {
 	for _, backend := range []string{testcluster.Overlay, testcluster.Copy} {
 		t.Run(backend, func(t *testing.T) {
 			cluster, executor, d := startOnSmallDisk(t, backend)
-			mount, err := executor.Client.Mount(t.Context(), "ws", filepath.Join(d.mountPoint, "run"), client.MountOptions{})
+			options := map[string]client.MountOptions{testcluster.Overlay: {SizeLimit: 256 << 10}}[backend] // It bounds the inodes in the pool.
+			mount, err := executor.Client.Mount(t.Context(), "ws", filepath.Join(d.mountPoint, "run"), options)
 			require.NoError(t, err)
 			outside := filepath.Join(d.mountPoint, "outside")
 			require.NoError(t, os.Mkdir(outside, 0o755))
@@ -273,37 +278,30 @@ func TestCopyBackendRefusesASizeLimit(t *testing.T) {
 	require.Zero(t, cluster.Mount(executor, "ws", client.MountOptions{}).SizeLimit)
 }
 
-// The writes are accepted, and fail in the background. Only the image can tell the next boot.
+// The writes are accepted, and fail in the background.
 func TestLostWritesAreDetectedAfterAReboot(t *testing.T) {
 	for _, isOrderly := range []bool{true, false} {
 		t.Run(fmt.Sprint("orderly=", isOrderly), func(t *testing.T) {
 			cluster, executor, d := startOnSmallDisk(t, testcluster.Overlay)
 			mount := cluster.Mount(executor, "ws", client.MountOptions{})
 			executor.Kill()
-			heal := d.fillUp()
+			heal := failPoolWrites(t, executor, d)
 			require.NoError(t, os.WriteFile(mount.Path+"/large", bytes.Repeat(fillBlock, 32<<20/len(fillBlock)), 0o644))
 			require.Error(t, exec.Command("sync", mount.Path+"/large").Run())
 			heal()
-			_ = exec.Command("sync", "--file-system", mount.Path).Run() // It fails if the volume has stopped.
+			_ = exec.Command("sync", "--file-system", mount.Path).Run() // It fails if the pool has stopped.
 			if !isOrderly {
 				d.cutPower()
 			}
-			require.NoError(t, unix.Unmount(mount.Path, 0))
-			if !isOrderly {
-				d.restorePower()
-			}
+			d.restorePower()
 			executor.Restart()
 			if isOrderly { // A second reboot.
 				executor.Stop()
-				require.NoError(t, unix.Unmount(mount.Path, 0))
+				d.restorePower()
 				executor.Restart()
 			}
 			_, err := executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
-			if isOrderly || err != nil {
-				require.ErrorContains(t, err, "writes to the mount were lost")
-			} else if info, err := os.Stat(mount.Path + "/large"); err == nil { // A power loss may undo the writes, but not leave holes in them.
-				requireFilled(t, mount.Path+"/large", info.Size())
-			}
+			require.ErrorIs(t, err, client.ErrBaseDamaged)
 			require.NoError(t, executor.Client.Unmount(t.Context(), mount.Path, client.UnmountOptions{Discard: true}))
 		})
 	}

@@ -64,3 +64,6 @@ func TestPeerInodeDistinguishesConnectionsWithEqualPorts(t *testing.T) {
 		require.EqualValues(t, info.Sys().(*syscall.Stat_t).Ino, inode)
 	}
 }
+
+// The library initializes its byte order at the first use, without a lock.
+var _ = nl.NativeEndian()

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"testing"
 
@@ -67,7 +68,11 @@ func TestExecutorStartsAndUnmountsAfterARunFilledItsDisk(t *testing.T) {
 	disks[executor].syncFiles()
 	executor.Kill()
 	disks[executor].fillUp()
-	require.ErrorIs(t, os.WriteFile(filepath.Join(mount.Path, "more"), make([]byte, 1<<20), 0o644), syscall.ENOSPC)
+	var writeErr error
+	for index := 0; writeErr == nil; index++ { // The pool's headroom takes the first writes.
+		writeErr = os.WriteFile(filepath.Join(mount.Path, strconv.Itoa(index)), make([]byte, 1<<20), 0o644)
+	}
+	require.ErrorIs(t, writeErr, syscall.ENOSPC)
 	executor.Restart()
 	_, err := executor.Client.Mount(t.Context(), "ws", cluster.NewPath(), client.MountOptions{})
 	require.ErrorIs(t, err, client.ErrNoSpace)

@@ -27,15 +27,6 @@ import (
 	"github.com/quillfern/snapws/test/workload"
 )
 
-// The workspaces. Runs append to the first, restores go to the second, and staged commits to the third.
-const (
-	hotWorkspace      = "hot"
-	restoredWorkspace = "restored"
-	bulkWorkspace     = "bulk"
-)
-
-var workspaces = []string{hotWorkspace, restoredWorkspace, bulkWorkspace}
-
 // callTimeouts includes some so short that a call is cut off at a random step.
 var callTimeouts = append(slices.Repeat([]time.Duration{10 * time.Second, 10 * time.Second, time.Second}, 8),
 	3*time.Millisecond, 10*time.Millisecond, 40*time.Millisecond)
@@ -47,6 +38,8 @@ type suiteConfig struct {
 	hasClockSteps      bool
 	// storageCount is 5 by default.
 	storageCount int
+	// hasCells puts each workspace in a cell of its own, and each fork in a new namespace.
+	hasCells bool
 }
 
 // suite is one cluster under load. Only the test's goroutine injects faults.
@@ -59,6 +52,8 @@ type suite struct {
 	disks     map[*node]*disk
 	executors map[*node]*workload.Executor
 	history   *history.History
+	// Runs append to the first of the workspaces, restores go to the second, and staged commits to the third.
+	workspaces []string
 
 	isStopping atomic.Bool
 	workers    sync.WaitGroup
@@ -81,11 +76,13 @@ func startSuite(t *testing.T, config suiteConfig) *suite {
 		disks: map[*node]*disk{}, executors: map[*node]*workload.Executor{},
 		backupTimes: map[*node]time.Time{}, lossyNodes: map[*node]bool{}, faultCounts: map[string]int{},
 	}
-	if config.binary == "" && os.Getenv("SNAPWS_TEST_BINARY") == "" {
-		config.binary = buildSuiteBinary(t, map[string]string{})
+	s.workspaces = []string{"hot", "restored", "bulk"}
+	cellCount := 1
+	if config.hasCells {
+		s.workspaces, cellCount = []string{"first/hot", "second/restored", "third/bulk"}, 3
 	}
 	s.cluster = testcluster.Init(t, testcluster.Config{
-		StorageCount: cmp.Or(config.storageCount, 5), ExecutorCount: 3, Binary: config.binary,
+		StorageCount: cmp.Or(config.storageCount, 5), ExecutorCount: 3, Binary: config.binary, CellCount: cellCount,
 		StorageFlags: []string{"--retention=3s", "--seal-age=2s", "--down-timeout=5s"}, ExecutorFlags: []string{"--cache-size=200MB"},
 	})
 	s.cluster.Executors[2].SetFlag("--backend", testcluster.Copy)
@@ -93,9 +90,17 @@ func startSuite(t *testing.T, config suiteConfig) *suite {
 	for _, n := range s.cluster.ListNodes() {
 		s.prepareNode(n)
 	}
-	s.cluster.Executors[1].Environment = append(s.cluster.Executors[1].Environment, loopVariable+"=1")
+	// The suite's small workspaces mount incomplete, and their background downloads start up to 2 s late.
+	for _, executor := range s.cluster.Executors {
+		executor.SetOverrides(map[string]int64{"cache.min-planned-bytes": 8 << 10})
+		executor.HandleAt("fetch.before-completion", func(ctx context.Context, _ string) error {
+			testcluster.Sleep(ctx, time.Duration(rand.IntN(3))*time.Second)
+			return nil
+		})
+	}
+	s.cluster.Executors[1].SetOverrides(map[string]int64{"overlay.loop-devices": 1})
 	s.cluster.StartAll()
-	for _, workspace := range workspaces {
+	for _, workspace := range s.workspaces {
 		source := s.cluster.NewDirectory()
 		require.NoError(t, tree.Generate(filepath.Join(source, "_static"), tree.NewSpec(s.random.Uint64(), 10, 1_500_000)))
 		require.NoError(t, workload.GenerateTree(s.random, source, 40))
@@ -112,7 +117,7 @@ func startSuite(t *testing.T, config suiteConfig) *suite {
 
 // prepareNode gives a node that has not started its clock file and, with privilege, its own disk.
 func (s *suite) prepareNode(n *node) {
-	n.Environment = []string{clockVariable + "=" + getClockPath(n)}
+	n.Environment = append(n.Environment, clockVariable+"="+getClockPath(n))
 	if testcluster.HasPrivilege() {
 		s.disks[n] = attachDisk(s.t, n)
 	} else { // A fault can copy the data directory before the node has created it.
@@ -125,7 +130,10 @@ func (s *suite) prepareNode(n *node) {
 
 func (s *suite) newDriver(executor *node, timeouts []time.Duration) *workload.Driver {
 	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
-	return &workload.Driver{History: s.history, Executor: s.executors[executor], Random: random, NewPath: s.cluster.NewPath, CallTimeouts: timeouts}
+	return &workload.Driver{
+		History: s.history, Executor: s.executors[executor], Random: random, NewPath: s.cluster.NewPath, CallTimeouts: timeouts,
+		CreatesNamespaces: s.hasCells,
+	}
 }
 
 func (s *suite) startWorker(driver *workload.Driver, play func(context.Context, *workload.Driver)) {
@@ -144,11 +152,11 @@ func (s *suite) startWorker(driver *workload.Driver, play func(context.Context, 
 func (s *suite) startWorkers() {
 	for _, executor := range s.cluster.Executors {
 		for range s.workersPerExecutor {
-			s.startWorker(s.newDriver(executor, callTimeouts), playRandomRun)
+			s.startWorker(s.newDriver(executor, callTimeouts), s.playRandomRun)
 		}
 		// The log attributes the commits whose executor lost its disk before it knew the result.
 		s.startWorker(s.newDriver(executor, []time.Duration{time.Second}), func(ctx context.Context, driver *workload.Driver) {
-			for _, workspace := range workspaces {
+			for _, workspace := range s.workspaces {
 				driver.ReadLog(ctx, workspace, 200)
 			}
 			time.Sleep(500 * time.Millisecond)
@@ -156,7 +164,8 @@ func (s *suite) startWorkers() {
 	}
 }
 
-func playRandomRun(ctx context.Context, driver *workload.Driver) {
+func (s *suite) playRandomRun(ctx context.Context, driver *workload.Driver) {
+	hotWorkspace, restoredWorkspace, bulkWorkspace := s.workspaces[0], s.workspaces[1], s.workspaces[2]
 	switch choice := driver.Random.IntN(100); {
 	case choice < 40:
 		driver.PlayEditRun(ctx, hotWorkspace)
@@ -167,9 +176,9 @@ func playRandomRun(ctx context.Context, driver *workload.Driver) {
 	case choice < 86:
 		driver.PlayRestore(ctx, restoredWorkspace)
 	case choice < 92:
-		driver.PlayHistoricalRun(ctx, workspaces[choice%2])
+		driver.PlayHistoricalRun(ctx, s.workspaces[choice%2])
 	case choice < 95:
-		driver.PlayFork(ctx, workspaces[choice%2])
+		driver.PlayFork(ctx, s.workspaces[choice%2])
 	default:
 		driver.PlayBulkRun(ctx, bulkWorkspace)
 	}
@@ -306,7 +315,7 @@ func (s *suite) checkHistory() error {
 	s.logEvent("removed the remaining mounts")
 	s.cluster.StartAll()
 	driver := s.newDriver(s.cluster.Executors[0], []time.Duration{testcluster.WaitTimeout})
-	for _, workspace := range workspaces {
+	for _, workspace := range s.workspaces {
 		driver.ReadLog(s.t.Context(), workspace, 0)
 		if session := driver.OpenSession(s.t.Context(), workspace, client.MountOptions{Lazy: true}); assert.NotNil(s.t, session, "final mount of %q", workspace) {
 			session.Close(s.t.Context())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,146 @@ import (
 	"github.com/quillfern/snapws/internal/executor/cgroup"
 	"github.com/quillfern/snapws/test/testcluster"
 )
+
+func (f *diskFixture) requireFenced(path string, messageAndArguments ...any) {
+	f.t.Helper()
+	_, err := f.commit(path)
+	require.ErrorIs(f.t, err, client.ErrBaseDamaged, messageAndArguments...)
+	require.ErrorContains(f.t, err, "--accept-torn-files", messageAndArguments...)
+}
+
+func (f *diskFixture) commitTornFiles(path string) client.CommitResult {
+	f.t.Helper()
+	result, err := f.executor.Client.Commit(f.t.Context(), path, client.CommitOptions{AcceptTornFiles: true})
+	require.NoError(f.t, err)
+	return result
+}
+
+// The model is one bit: a reboot fences the mount, unless an orderly stop came after its last change.
+func TestRandomRestartsFenceExactlyTheUnverifiedMount(t *testing.T) {
+	for seed, variant := range []string{testcluster.Overlay, unlimitedOverlay, testcluster.Copy} {
+		t.Run(variant, func(t *testing.T) {
+			f, random := newDiskFixture(t, variant, "ext4"), rand.New(rand.NewPCG(uint64(seed), 0))
+			path, isFenced := f.mountOnDisk("run"), false
+			const combinationCount = 2 * 2 * 3
+			for step, combination := range random.Perm(combinationCount) {
+				isOrderly, writesWhileDown, restart := combination%2 == 0, combination/2%2 == 0, []string{"process", "reboot", "power loss"}[combination/4]
+				description := fmt.Sprintf("step %d: isOrderly=%t writesWhileDown=%t restart=%q", step, isOrderly, writesWhileDown, restart)
+				f.runScript(path, fmt.Sprintf("seq %d >>edited; : >empty%d", random.IntN(9999), step))
+				if isOrderly {
+					f.executor.Stop()
+				} else {
+					f.executor.Kill()
+				}
+				if writesWhileDown {
+					f.runScript(path, fmt.Sprintf("echo %d >late; sync -f .", step))
+				}
+				if restart == "power loss" {
+					f.cutPower()
+				}
+				if restart == "process" {
+					f.executor.Restart()
+				} else {
+					f.executor.KillDeviceServer()
+					f.reboot()
+					isFenced = isFenced || !isOrderly || writesWhileDown
+				}
+				if !isFenced {
+					_, err := f.commit(path)
+					require.NoError(t, err, description)
+				} else if f.requireFenced(path, description); random.IntN(4) > 0 {
+					f.commitTornFiles(path)
+					isFenced = false
+				}
+			}
+			f.commitTornFiles(path)
+			f.runScript(path, "diff -r . "+f.mountHead())
+		})
+	}
+}
+
+// Each case commits its first script, syncs a state that a power loss can leave with the second, and runs the third after the reboot.
+func TestNoChangeAfterAPowerLossLiftsTheFence(t *testing.T) {
+	const cutFile = "seq 9999 | head -c 8192 >torn"
+	const setHalfPath = `half=$(printf '%0250d/' $(seq 9)); `
+	cases := map[string][3]string{
+		"unchanged": {":", ":", ":"},
+		"extended":  {`head -c 10000 /dev/zero | tr '\0' o >torn`, `head -c 15904 /dev/zero | tr '\0' n | dd of=torn bs=4096 seek=1 conv=notrunc status=none`, ":"},
+		"renamed":   {"mkdir old; seq 9999 >old/torn", "echo x | dd of=old/torn conv=notrunc status=none; mv old new", "chmod -R go-rwx ."},
+		"metadata":  {":", cutFile, "chmod 600 torn; ln torn linked; mv torn moved; cat moved"},
+		"touched":   {":", cutFile, "touch torn; touch -m torn; touch -a torn"},
+		"appended":  {":", cutFile, "echo 1 >reference; touch -a reference; echo a >>torn; touch -r reference torn"},
+		"patched":   {":", cutFile, "echo x | dd of=torn conv=notrunc status=none; touch -a torn; chmod +x torn"},
+		"rewritten": {":", cutFile, "echo new >torn"},
+		"long-path": {
+			":", setHalfPath + "mkdir -p deep/$half inner/$half; : >inner/$half/torn; mv inner deep/$half",
+			setHalfPath + "mv deep/$half/inner .; mv inner/$half/torn .; rm -r deep inner",
+		},
+	}
+	runOnEachDisk(t, func(f *diskFixture) {
+		paths := map[string]string{}
+		for name, scripts := range cases {
+			paths[name] = f.mountOnDisk(name)
+			f.runScript(paths[name], fmt.Sprintf("mkdir %[1]s; cd %[1]s; %s", name, scripts[0]))
+			_, err := f.commit(paths[name])
+			require.NoError(f.t, err)
+			f.runScript(paths[name]+"/"+name, scripts[1]+"; sync -f .")
+		}
+		f.cutPower()
+		f.reboot()
+		for name, scripts := range cases {
+			f.requireFenced(paths[name], name)
+			f.runScript(paths[name]+"/"+name, scripts[2])
+			f.requireFenced(paths[name], name)
+		}
+		f.executor.Stop() // A later clean reboot verifies nothing.
+		f.reboot()
+		for name, path := range paths {
+			f.requireFenced(path, name)
+			_, err := f.executor.Client.Commit(f.t.Context(), path, client.CommitOptions{Paths: []string{"edited"}, AcceptTornFiles: true})
+			require.NoError(f.t, err)
+		}
+		f.executor.Kill()
+		f.executor.Restart()
+		for _, path := range paths {
+			_, err := f.commit(path)
+			require.NoError(f.t, err, "the acceptance covers the whole mount, and lasts")
+		}
+		head := f.mountHead()
+		for name, path := range paths {
+			f.runScript(path, fmt.Sprintf("diff -r %s %s/%[1]s", name, head))
+		}
+	})
+}
+
+func TestFailedAppendDoesNotLiftTheFence(t *testing.T) {
+	f := newDiskFixture(t, testcluster.Overlay, "ext4")
+	mount, err := f.executor.Client.Mount(t.Context(), "ws", f.disk.mountPoint+"/run", client.MountOptions{SizeLimit: 32 << 20})
+	require.NoError(t, err)
+	f.runScript(mount.Path, "seq 9999 | head -c 8192 >torn; sync -f .")
+	f.cutPower()
+	f.reboot()
+	f.requireFenced(mount.Path)
+	output := f.runScript(mount.Path, "for name in filler filler torn; do LC_ALL=C cat /dev/zero 2>&1 >>$name || sync -f .; done; rm filler")
+	require.Equal(t, 3, strings.Count(output, "quota exceeded"), output)
+	f.requireFenced(mount.Path)
+}
+
+func TestCleanRebootLeavesEveryFileCommittable(t *testing.T) {
+	runOnEachDisk(t, func(f *diskFixture) {
+		path := f.mountOnDisk("run")
+		f.runScript(path, ": >edited; : >empty; truncate --size=1000001 sparse; seq 9999 | head -c 8192 >aligned")
+		f.runScript(path, "mv kept moved; chmod 600 moved/file; rm deleted; ln -s edited link; git init -q; git add .")
+		for range 2 {
+			f.executor.Stop()
+			f.executor.KillDeviceServer()
+			f.reboot()
+		}
+		_, err := f.commit(path)
+		require.NoError(f.t, err)
+		f.runScript(path, "diff -r --exclude=index . "+f.mountHead())
+	})
+}
 
 // A bind mount has a new mount ID and the same superblock, like each mount of a new mount namespace.
 func TestNewMountOfTheSameSuperblockIsNoPowerLoss(t *testing.T) {
@@ -34,110 +175,18 @@ func TestNewMountOfTheSameSuperblockIsNoPowerLoss(t *testing.T) {
 			f.disk.syncFiles()
 			f.cutPower()
 			f.reboot()
-			_, err = f.commit(path)
-			require.ErrorIs(t, err, client.ErrBaseDamaged)
-			require.ErrorContains(t, err, `"kept/file" may be incomplete`)
+			f.requireFenced(path)
 		})
 	}
 }
 
-func TestCheckpointOfAnExpiredMountKeepsTornFilesMarked(t *testing.T) {
-	for _, variant := range []string{testcluster.Overlay, testcluster.Copy} {
-		t.Run(variant, func(t *testing.T) {
-			f := newDiskFixture(t, variant, "ext4")
-			path := f.mountOnDisk("run")
-			f.runScript(path, ": >kept/file; echo work >added")
-			_, err := f.executor.Client.Checkpoint(t.Context(), path, client.CheckpointOptions{}) // It flushes the files.
-			require.NoError(t, err)
-			f.disk.syncFiles()
-			f.cutPower()
-			f.reboot()
-			checkpoint, err := f.executor.Client.Checkpoint(t.Context(), path, client.CheckpointOptions{})
-			require.NoError(t, err)
-			_, err = f.commit(path)
-			require.ErrorIs(t, err, client.ErrBaseDamaged)
-			_, err = f.executor.Client.SetTTL(t.Context(), path, time.Second)
-			require.NoError(t, err)
-			testcluster.WaitUntil(t, "the mount has expired", func() bool {
-				mounts, err := f.executor.Client.ListMounts(t.Context())
-				return err == nil && len(mounts) == 0
-			})
-
-			// The mark follows a renamed directory, and survives a restart and a second checkpoint.
-			for _, script := range []string{"mv kept moved", "test -s added"} {
-				path = f.Mount(f.executor, "ws", client.MountOptions{Checkpoint: checkpoint.ID}).Path
-				f.runScript(path, script)
-				f.executor.Kill()
-				f.executor.Restart()
-				_, err = f.commit(path)
-				require.ErrorIs(t, err, client.ErrBaseDamaged)
-				checkpoint, err = f.executor.Client.Checkpoint(t.Context(), path, client.CheckpointOptions{})
-				require.NoError(t, err)
-			}
-			f.runScript(path, "touch -a moved/file")
-			_, err = f.commit(path)
-			require.NoError(t, err)
-			require.Equal(t, "work\n", f.runScript(f.mountHead(), "cat added moved/file"))
-		})
-	}
-}
-
-// A power loss leaves an unsynced new file empty, and a longer one cut at a block boundary. The script syncs exactly those states.
-func TestFilesWithUnfinishedWritebackNeedAConfirmation(t *testing.T) {
-	runOnEachDisk(t, func(f *diskFixture) {
-		path := f.mountOnDisk("run")
-		f.runScript(path, "seq 9999 >overwritten")
-		_, err := f.commit(path)
-		require.NoError(f.t, err)
-		f.runScript(path, ": >empty; seq 9999 | head -c 8188 >>edited; echo x | dd of=overwritten conv=notrunc status=none; echo whole >synced; sync -f .")
-		f.runScript(path, "mv kept moved; sync -f .") // On an overlay, its file is not in the upper directory.
-		f.cutPower()
-		f.reboot()
-		for range 2 { // A later clean reboot vouches for nothing.
-			_, err = f.commit(path)
-			require.ErrorIs(f.t, err, client.ErrBaseDamaged)
-			require.ErrorContains(f.t, err, `"edited" may be incomplete, and so may 2 other file(s), such as ["empty" "overwritten"]`)
-			f.executor.Stop()
-			f.reboot()
-		}
-		_, err = f.executor.Client.Commit(f.t.Context(), path, client.CommitOptions{Paths: []string{"synced"}})
-		require.NoError(f.t, err)
-		_, err = f.executor.Client.Commit(f.t.Context(), path, client.CommitOptions{Paths: []string{"empty"}, AcceptTornFiles: true})
-		require.NoError(f.t, err)
-		f.executor.Kill()
-		f.executor.Restart()
-		_, err = f.commit(path)
-		require.NoError(f.t, err, "the confirmation covers the whole mount")
-		f.runScript(path, "diff -r . "+f.mountHead())
-
-		f.runScript(path, ": >later; sync -f .")
-		f.cutPower()
-		f.reboot()
-		_, err = f.commit(path)
-		require.ErrorContains(f.t, err, `"later" may be incomplete`)
-	})
-}
-
-func TestCleanRebootLeavesEveryFileCommittable(t *testing.T) {
-	runOnEachDisk(t, func(f *diskFixture) {
-		path := f.mountOnDisk("run")
-		f.runScript(path, ": >edited; : >empty; truncate --size=1000001 sparse; seq 9999 | head -c 8192 >aligned")
-		for range 2 {
-			f.executor.Stop()
-			f.executor.KillDeviceServer()
-			f.reboot()
-		}
-		_, err := f.commit(path)
-		require.NoError(f.t, err)
-		f.runScript(path, "diff -r . "+f.mountHead())
-	})
-}
-
+// The second overlay keeps the pool mounted.
 func TestUnmountedOverlayOfAKilledExecutorIsNoPowerLoss(t *testing.T) {
 	for _, variant := range []string{testcluster.Overlay, unlimitedOverlay} {
 		t.Run(variant, func(t *testing.T) {
 			f := newDiskFixture(t, variant, "ext4")
 			path := f.mountOnDisk("run")
+			f.mountOnDisk("other")
 			f.runScript(path, ": >edited")
 			f.executor.Kill()
 			require.NoError(t, testcluster.DetachMounts(path))
@@ -148,280 +197,112 @@ func TestUnmountedOverlayOfAKilledExecutorIsNoPowerLoss(t *testing.T) {
 	}
 }
 
-func TestLiveRebaseRefusesATornFile(t *testing.T) {
-	for _, variant := range []string{testcluster.Overlay, testcluster.Copy} {
-		t.Run(variant, func(t *testing.T) {
-			f := newDiskFixture(t, variant, "ext4")
-			path, options := f.disk.mountPoint+"/run", client.MountOptions{Cgroup: testcluster.NewCgroup(t, cgroup.AnyVersion).Path}
-			_, err := f.executor.Client.Mount(t.Context(), "ws", path, options)
-			require.NoError(t, err)
-			f.runScript(path, ": >edited; sync -f .")
-			f.cutPower()
-			f.reboot()
-			_, err = f.executor.Client.Rebase(t.Context(), path, client.RebaseOptions{Live: true})
-			require.ErrorContains(t, err, `"edited" may be incomplete`)
-		})
-	}
-}
-
-// The first script syncs the states that a power loss leaves of unsynced files. No call precedes the first change of their metadata.
-func TestMetadataChangeDoesNotConfirmATornFile(t *testing.T) {
-	runOnEachDisk(t, func(f *diskFixture) {
-		path := f.mountOnDisk("run")
-		f.runScript(path, "seq 9999 >overwritten; : >saved")
-		_, err := f.commit(path)
-		require.NoError(f.t, err)
-		f.runScript(path, ": >edited; : >temporary; echo x | dd of=overwritten conv=notrunc status=none; sync -f .")
+func TestFencedMountCanBeForkedRebasedOrUnmounted(t *testing.T) {
+	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
+		f := newDiskFixture(t, backend, "ext4")
+		plain, unchanged, live := f.mountOnDisk("plain"), f.mountOnDisk("unchanged"), f.disk.mountPoint+"/live"
+		_, err := f.executor.Client.Mount(t.Context(), "ws", live, client.MountOptions{Cgroup: testcluster.NewCgroup(t, cgroup.AnyVersion).Path})
+		require.NoError(t, err)
+		f.runScript(f.disk.mountPoint, ": >plain/edited; : >live/kept/file; sync -f plain live")
 		f.cutPower()
 		f.reboot()
-		for _, script := range []string{
-			"chmod 600 edited; mv overwritten moved; ln temporary linked; rm temporary; mv saved intact; : >new",
-			"cat edited moved linked; chmod -R go-rwx .; cat edited moved linked",
-		} {
-			f.runScript(path, script)
+		status, err := f.executor.Client.GetStatus(t.Context(), unchanged)
+		require.NoError(t, err)
+		require.Equal(t, string(client.ErrBaseDamaged), status.Problem)
+		require.NoError(t, f.executor.Client.Unmount(t.Context(), unchanged, client.UnmountOptions{}))
+		_, err = f.executor.Client.Commit(t.Context(), plain, client.CommitOptions{ToFork: "rescue"})
+		require.NoError(t, err)
+		for path, arguments := range map[string][]string{plain: {"rebase", plain}, live: {"rebase", live, "--live"}} {
+			output, exitCode := f.RunCLI(f.executor, append(arguments, "--json")...)
+			require.NotZero(t, exitCode)
+			require.Contains(t, output, "base_damaged")
+			output, exitCode = f.RunCLI(f.executor, append(arguments, "--accept-torn-files")...)
+			require.Zero(t, exitCode, output)
+			f.executor.Kill()
+			f.executor.Restart()
 			_, err = f.commit(path)
-			require.ErrorIs(f.t, err, client.ErrBaseDamaged)
-			require.ErrorContains(f.t, err, `"edited" may be incomplete, and so may 2 other file(s), such as ["linked" "moved"]`)
-			f.executor.Kill()
-			f.executor.Restart()
-		}
-		f.runScript(path, "touch -a moved; cat moved; chmod 644 moved; echo new >edited; : >linked")
-		_, err = f.commit(path)
-		require.NoError(f.t, err)
-		f.runScript(path, "diff -r . "+f.mountHead())
-	})
-}
-
-func TestCheckpointResumesATornFileThatEqualsItsBase(t *testing.T) {
-	for _, variant := range []string{testcluster.Overlay, testcluster.Copy} {
-		for name, script := range map[string]string{"new-time": ": >empty", "base-time": ": >empty; touch -d 2001-01-01 empty"} {
-			t.Run(variant+"-"+name, func(t *testing.T) {
-				f := newDiskFixture(t, variant, "ext4")
-				path := ""
-				for _, step := range [][2]string{{"base", "touch -d 2001-01-01 empty"}, {"run", "echo saved >empty"}} {
-					path = f.mountOnDisk(step[0])
-					f.runScript(path, step[1])
-					_, err := f.commit(path)
-					require.NoError(t, err)
-				}
-				f.runScript(path, script+"; sync -f .")
-				f.cutPower()
-				f.reboot()
-				checkpoint, err := f.executor.Client.Checkpoint(t.Context(), path, client.CheckpointOptions{})
-				require.NoError(t, err)
-				path = f.Mount(f.executor, "ws", client.MountOptions{Checkpoint: checkpoint.ID}).Path
-				f.runScript(path, "chmod 600 empty; cat empty")
-				_, err = f.commit(path)
-				require.ErrorContains(t, err, `"empty" may be incomplete`)
-				f.runScript(path, "touch -a empty")
-				_, err = f.commit(path)
-				require.NoError(t, err)
-				require.Empty(t, f.runScript(f.mountHead(), "cat empty"))
-			})
-		}
-	}
-}
-
-// The copy-up of a file whose time was set before must not set that time again.
-func TestResumedTornFileKeepsItsModificationTime(t *testing.T) {
-	f := newDiskFixture(t, testcluster.Overlay, "ext4")
-	path := ""
-	for _, step := range [][2]string{{"base", "yes | head -c 4096 >block"}, {"run", "echo saved >block"}} {
-		path = f.mountOnDisk(step[0])
-		f.runScript(path, step[1])
-		_, err := f.commit(path)
-		require.NoError(t, err)
-	}
-	f.runScript(path, "yes | head -c 4096 >block; touch -d @1000000000 block; sync -f .")
-	f.cutPower()
-	f.reboot()
-	checkpoint, err := f.executor.Client.Checkpoint(t.Context(), path, client.CheckpointOptions{})
-	require.NoError(t, err)
-	path = f.Mount(f.executor, "ws", client.MountOptions{Checkpoint: checkpoint.ID}).Path
-	require.Equal(t, "1000000000\n", f.runScript(path, "stat -c %Y block"))
-	_, err = f.commit(path)
-	require.ErrorContains(t, err, `"block" may be incomplete`)
-}
-
-// Git sets both times of an object's file that exists, and does not write it again.
-func TestSettingBothTimesDoesNotConfirmATornFile(t *testing.T) {
-	runOnEachDisk(t, func(f *diskFixture) {
-		path := f.mountOnDisk("run")
-		f.runScript(path, ": >object; : >recreated; sync -f .")
-		f.cutPower()
-		f.reboot()
-		f.runScript(path, "touch object; rm recreated; touch recreated")
-		_, err := f.commit(path)
-		require.ErrorContains(f.t, err, `"object" may be incomplete: `)
-		f.runScript(path, "touch -a -d 2001-01-01 object")
-		_, err = f.commit(path)
-		require.NoError(f.t, err)
-		f.executor.Kill()
-		f.executor.Restart()
-		f.runScript(path, "touch object; mv object moved")
-		_, err = f.commit(path)
-		require.NoError(f.t, err, "a confirmation lasts")
-	})
-}
-
-// The script syncs the states that a power loss leaves of an overwrite and of an append.
-func TestFileThatWasRenamedBeforeThePowerLossIsComparedWithItsSavedSize(t *testing.T) {
-	runOnEachDisk(t, func(f *diskFixture) {
-		path := f.mountOnDisk("run")
-		f.runScript(path, "mkdir old; seq 9999 >old/overwritten; seq 8888 >old/intact; seq 99 >old/extended")
-		_, err := f.commit(path)
-		require.NoError(f.t, err)
-		f.runScript(path, "echo x | dd of=old/overwritten conv=notrunc status=none; truncate --size=+5 old/extended; mv old new; sync -f .")
-		f.cutPower()
-		f.reboot()
-		f.runScript(path, "chmod -R go-rwx .")
-		_, err = f.commit(path)
-		require.ErrorContains(f.t, err, `"new/extended" may be incomplete, and so may 1 other file(s), such as ["new/overwritten"]`)
-	})
-}
-
-func TestTornFileIsComparedWithThePendingCommit(t *testing.T) {
-	for _, variant := range []string{testcluster.Overlay, testcluster.Copy} {
-		t.Run(variant, func(t *testing.T) {
-			f := newDiskFixture(t, variant, "ext4")
-			path := f.mountOnDisk("run")
-			f.runScript(path, ": >notes")
-			_, err := f.commit(path)
 			require.NoError(t, err)
-			f.runScript(path, "seq 100 >notes")
-			f.Storage[0].Pause()
-			testcluster.WaitUntil(t, "a commit is pending", func() bool {
-				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-				defer cancel()
-				_, err := f.executor.Client.Commit(ctx, path, client.CommitOptions{})
-				if errors.Is(err, client.ErrUnavailable) { // The executor had no free connection, and a paused node accepts none.
-					f.Storage[0].Resume()
-					_, locateErr := f.executor.Client.Locate(t.Context(), "ws")
-					require.NoError(t, locateErr)
-					f.Storage[0].Pause()
-				}
-				return strings.Contains(fmt.Sprint(err), "its result did not arrive in time") // Only the executor says so.
-			})
-			f.runScript(path, ": >notes; sync -f .")
-			f.cutPower()
-			f.Storage[0].Resume()
-			f.reboot()
-			f.runScript(path, "chmod 600 notes")
-			if _, err = f.commit(path); err == nil { // It reports the pending commit.
-				_, err = f.commit(path)
-			}
-			require.ErrorContains(t, err, `"notes" may be incomplete`)
-			require.Equal(t, "100\n", f.runScript(f.mountHead(), "wc -l <notes"))
-		})
-	}
+		}
+		require.Empty(t, f.runScript(f.mountHead(), "cat edited kept/file"))
+	})
 }
 
-func TestFileAboveTheWorkspaceLimitLeavesTornFilesMarked(t *testing.T) {
-	for _, variant := range []string{unlimitedOverlay, testcluster.Copy} {
-		t.Run(variant, func(t *testing.T) {
-			f := newDiskFixture(t, variant, "ext4")
-			path := f.mountOnDisk("run")
-			f.runScript(path, ": >edited; truncate --size=200G image; truncate --size=1M sparse; sync -f .")
-			f.cutPower()
-			f.reboot()
-			f.runScript(path, "rm image; chmod 600 edited sparse")
-			_, err := f.commit(path)
-			require.ErrorContains(t, err, `"edited" may be incomplete, and so may 1 other file(s), such as ["sparse"]`)
-		})
-	}
-}
-
-// The first script syncs the states that a power loss leaves of unsynced files.
-func TestChangeThatKeepsTornBytesConfirmsNothing(t *testing.T) {
-	runOnEachDisk(t, func(f *diskFixture) {
+func TestCheckpointKeepsTheFence(t *testing.T) {
+	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
+		f := newDiskFixture(t, backend, "ext4")
 		path := f.mountOnDisk("run")
-		f.runScript(path, ": >edited; seq 9999 | head -c 8192 | tee log mtime patched reference touched; touch -d @1000000000 log; sync -f .")
+		f.runScript(path, ": >kept/file; echo work >added; touch -d @1000000000 added; sync -f .")
 		f.cutPower()
 		f.reboot()
-		require.Equal(f.t, "8192 1000000000\n", f.runScript(path, "stat -c '%s %Y' log"))
-		requireRefusal := func() {
-			_, err := f.commit(path)
-			require.ErrorIs(f.t, err, client.ErrBaseDamaged)
-			require.ErrorContains(f.t, err, `"edited" may be incomplete, and so may 5 other file(s), such as ["log" "mtime" "patched" "reference" "touched"]`)
-		}
-		for _, script := range []string{
-			"printf a >>edited; seq 99999 >>log; touch -m mtime; echo x | dd of=patched conv=notrunc status=none; touch touched; echo a >>touched; " +
-				"touch -a -d 2001-01-01 deleted; touch -r deleted reference",
-			"echo b | tee -a edited log; sync edited log",
-		} {
+		for _, script := range []string{"mv kept moved", "test $(stat -c %Y added) = 1000000000"} {
+			checkpoint, err := f.executor.Client.Checkpoint(t.Context(), path, client.CheckpointOptions{})
+			require.NoError(t, err)
+			require.NoError(t, f.executor.Client.Unmount(t.Context(), path, client.UnmountOptions{Discard: true}))
+			path = f.Mount(f.executor, "ws", client.MountOptions{Checkpoint: checkpoint.ID}).Path
 			f.runScript(path, script)
-			requireRefusal()
 			f.executor.Kill()
 			f.executor.Restart()
+			f.requireFenced(path)
 		}
-		f.cutPower()
-		f.reboot()
-		requireRefusal()
+		f.commitTornFiles(path)
+		require.Equal(t, "work\n", f.runScript(f.mountHead(), "cat added moved/file"))
+	})
+}
 
-		// The new content of "edited" and of "mtime" starts with their torn bytes.
-		f.runScript(path, "printf 'ab\nc\n' >edited; seq 9999 >mtime; echo new >patched; echo more >>patched; touch -a log reference touched; chmod 600 log")
+func TestPendingCommitSavesNoTornFile(t *testing.T) {
+	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
+		f := newDiskFixture(t, backend, "ext4")
+		path := f.mountOnDisk("run")
+		f.runScript(path, ": >notes")
 		_, err := f.commit(path)
-		require.NoError(f.t, err)
-		f.runScript(path, "echo c >>log")
-		_, err = f.commit(path)
-		require.NoError(f.t, err)
-		f.runScript(path, "diff -r . "+f.mountHead())
-	})
-}
-
-// A set-user-ID file gets no sentinel extent.
-func TestTornFileWithoutASentinelIsRefusedAfterAnAppend(t *testing.T) {
-	f := newDiskFixture(t, testcluster.Copy, "ext4")
-	path := f.mountOnDisk("run")
-	f.runScript(path, "seq 9999 | head -c 8192 | tee appended rewritten; chmod u+s appended rewritten; sync -f .")
-	f.cutPower()
-	f.reboot()
-	f.runScript(path, "echo a >>appended; echo a >rewritten")
-	_, err := f.commit(path)
-	require.ErrorContains(t, err, `"appended" may be incomplete: `)
-	f.runScript(path, "touch -a appended")
-	_, err = f.commit(path)
-	require.NoError(t, err)
-}
-
-func TestPathAboveTheLengthLimitLeavesTornFilesMarked(t *testing.T) {
-	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
-		f := newDiskFixture(t, backend, "ext4")
-		path := f.mountOnDisk("run")
-		f.runScript(path, `: >torn; mkdir -p deep/$(printf '%0250d/' $(seq 17)); sync -f .`)
-		f.cutPower()
-		f.reboot()
-		_, err := f.commit(path) // It waits for the recovery.
-		require.ErrorContains(t, err, "4095")
-		f.runScript(path, "rm -r deep; chmod 600 torn; mv torn renamed")
-		_, err = f.commit(path)
-		require.ErrorIs(t, err, client.ErrBaseDamaged)
-		f.runScript(path, "touch -a renamed")
-		_, err = f.commit(path)
 		require.NoError(t, err)
+		f.runScript(path, "seq 100 >notes")
+		f.Storage[0].Pause()
+		testcluster.WaitUntil(t, "a commit is pending", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			_, err := f.executor.Client.Commit(ctx, path, client.CommitOptions{})
+			if errors.Is(err, client.ErrUnavailable) { // The executor had no free connection, and a paused node accepts none.
+				f.Storage[0].Resume()
+				_, locateErr := f.executor.Client.Locate(t.Context(), "ws")
+				require.NoError(t, locateErr)
+				f.Storage[0].Pause()
+			}
+			return strings.Contains(fmt.Sprint(err), "its result did not arrive in time") // Only the executor says so.
+		})
+		f.runScript(path, ": >notes; sync -f .")
+		f.cutPower()
+		f.Storage[0].Resume()
+		f.reboot()
+		_, _ = f.commit(path) // It may report the pending commit.
+		f.requireFenced(path)
+		require.Equal(t, "100\n", f.runScript(f.mountHead(), "wc -l <notes"))
 	})
 }
 
-// defineWait defines the shell function wait_for_tick, which returns once the file system's clock has advanced.
-const defineWait = `wait_for_tick() { clock=$(mktemp -p .); start=$(stat -c %z $clock); ` +
-	`until [ "$(stat -c %z $clock)" != "$start" ]; do touch $clock; done; rm $clock; }; `
-
-func TestConfirmationAfterAnAppendOutlastsAMetadataChange(t *testing.T) {
-	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
-		f := newDiskFixture(t, backend, "ext4")
-		path := f.mountOnDisk("run")
-		f.runScript(path, "seq 9999 | head -c 8192 | tee mode name old-times touched; sync -f .")
-		f.cutPower()
-		f.reboot()
-		_, err := f.commit(path) // It waits for the recovery.
-		require.ErrorIs(t, err, client.ErrBaseDamaged)
-		f.runScript(path, defineWait+"echo a | tee -a mode name old-times touched; wait_for_tick; touch -a mode name; touch touched; "+
-			"touch -m -d 2001-01-01 deleted; touch -r deleted old-times; wait_for_tick; chmod +x mode touched; mv name renamed")
-		_, err = f.commit(path)
-		require.ErrorContains(t, err, `"old-times" may be incomplete, and so may 1 other file(s), such as ["touched"]`)
-		f.runScript(path, "rm old-times touched")
-		_, err = f.commit(path)
-		require.NoError(t, err)
-		f.runScript(path, "diff -r . "+f.mountHead())
-	})
+// A release stores no digest, so only a mount that has seen no reboot passes the upgrade.
+func TestUpgradeFencesTheMountsThatWereRebooted(t *testing.T) {
+	for _, variant := range []string{testcluster.Overlay, testcluster.Copy} {
+		t.Run(variant, func(t *testing.T) {
+			f := newDiskFixtureWithBinary(t, variant, "ext4", testcluster.BuildCommit(t, "53cc2b5"))
+			torn := f.mountOnDisk("torn")
+			f.runScript(torn, ": >edited; sync -f .")
+			f.cutPower()
+			f.reboot()
+			valid := f.mountOnDisk("valid")
+			f.runScript(valid, ": >empty")
+			f.UpgradeStopped()
+			_, err := f.commit(valid)
+			require.NoError(t, err)
+			f.requireFenced(torn)
+			f.runScript(valid, ": >later")
+			f.executor.Stop()
+			f.executor.KillDeviceServer()
+			f.reboot()
+			_, err = f.commit(valid)
+			require.NoError(t, err)
+			f.commitTornFiles(torn)
+			require.Empty(t, f.runScript(f.mountHead(), "cat edited empty later"))
+		})
+	}
 }

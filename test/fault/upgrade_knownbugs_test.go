@@ -12,17 +12,14 @@ import (
 // TestCleanRebootLeavesEveryFileCommittable has the same steps without an earlier release.
 func TestUpgradeAfterACleanRebootRefusesAnEmptyFile(t *testing.T) {
 	const releaseCommit = "9f07e9e"
-	f := newDiskFixture(t, testcluster.Copy, "ext4")
-	currentBinary := f.executor.Argv[0]
-	f.executor.Wipe()
-	f.executor.Argv[0] = testcluster.BuildCommit(t, releaseCommit)
-	f.executor.Restart()
+	f := newDiskFixtureWithBinary(t, testcluster.Copy, "ext4", testcluster.BuildCommit(t, releaseCommit))
 	path := f.mountOnDisk("run")
 	f.runScript(path, ": >empty; sync -f .")
 	f.executor.Stop()
-	f.executor.Argv[0] = currentBinary
+	f.Upgrade(f.Storage[0])
+	f.executor.Argv[0] = f.Storage[0].Argv[0]
 	f.reboot()
-	expectedfailure.Run(t, "upgrade-after-a-clean-reboot-refuses-empty-files", `^base_damaged: "empty" may be incomplete`, func() error {
+	expectedfailure.Run(t, "upgrade-after-a-clean-reboot-refuses-empty-files", `^base_damaged: .* is fenced`, func() error {
 		if _, err := f.commit(path); err != nil {
 			return fmt.Errorf("%w: %w", client.GetCode(err), err)
 		}

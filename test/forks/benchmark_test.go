@@ -63,7 +63,7 @@ func BenchmarkForks(b *testing.B) {
 			require.NoError(b, os.RemoveAll(f.source))
 			require.NoError(b, tree.Generate(f.source, tree.NewSpec(1, 20, 100e3)))
 			f.Create("small", f.source)
-			f.unmount(f.reader, f.Mount(f.reader, template, client.MountOptions{}))
+			f.unmount(f.reader, f.Mount(f.reader, template, client.MountOptions{Complete: true}))
 			cold, cacheBytes := readWork(f.reader), measureDirectory(b, filepath.Join(f.reader.DataDirectory, "cache"))
 			const roundCount = 15
 			for index := range roundCount {

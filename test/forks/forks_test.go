@@ -93,7 +93,7 @@ func TestRelativesMountWarm(t *testing.T) {
 		listings[template] = f.change(template, "echo template > own", client.CommitOptions{})
 		require.Less(t, f.writer.ReadMetric("snapws_upload_bytes_total"), float64(f.spec.TotalBytes)*1.01)
 
-		mounts := map[string]client.Mount{"child": f.Mount(f.reader, "child", client.MountOptions{})}
+		mounts := map[string]client.Mount{"child": f.Mount(f.reader, "child", client.MountOptions{Complete: true})}
 		cold := readWork(f.reader)
 		testcluster.WaitUntil(t, "the reader is listed", func() bool { return slices.Contains(f.locate("child"), f.reader.Name+" 2 true") })
 		testcluster.WaitUntil(t, "the reader is listed as a relative", func() bool { return slices.Contains(f.locate("sibling"), f.reader.Name+" 0 false") })
@@ -118,7 +118,7 @@ func TestRelativesMountWarm(t *testing.T) {
 		require.Less(t, readWork(f.reader)[0]+readWork(f.reader)[1], cold[1]/50)
 
 		f.Create("unrelated", f.source)
-		f.Mount(f.reader, "unrelated", client.MountOptions{})
+		f.Mount(f.reader, "unrelated", client.MountOptions{Complete: true})
 		require.Greater(t, readWork(f.reader)[0], cold[0]*0.9)
 	})
 }
@@ -130,9 +130,9 @@ func TestPeerServesAForkFromItsSibling(t *testing.T) {
 	f.fork(template, "first")
 	f.fork(template, "second")
 	expected := f.change("second", "head -c 500000 /dev/urandom > own", client.CommitOptions{})
-	f.Mount(peer, "first", client.MountOptions{})
+	f.Mount(peer, "first", client.MountOptions{Complete: true})
 	testcluster.WaitUntil(t, "the peer is listed", func() bool { return slices.Contains(f.locate("second"), peer.Name+" 0 false") })
-	f.requireContent(f.Mount(f.reader, "second", client.MountOptions{}), expected)
+	f.requireContent(f.Mount(f.reader, "second", client.MountOptions{Complete: true}), expected)
 	require.Positive(t, f.reader.ReadMetric("snapws_fetch_bytes_total", "source=peer"))
 }
 

@@ -64,7 +64,9 @@ type checker struct {
 	refusals []proposal
 	// droppedTouches are the commits of times alone that created no generation.
 	droppedTouches []proposal
-	violations     []error
+	// emptyCommits are the accepted commits without a change of content that created no generation.
+	emptyCommits []proposal
+	violations   []error
 }
 
 func (c *checker) addViolation(operation *Operation, format string, arguments ...any) {
@@ -95,6 +97,9 @@ func (c *checker) checkWorkspace() {
 	}
 	for _, p := range c.droppedTouches {
 		c.checkDroppedTouches(p)
+	}
+	for _, p := range c.emptyCommits {
+		c.checkEmptyCommit(p)
 	}
 	c.checkFileCalls()
 }
@@ -258,9 +263,12 @@ func (c *checker) replayMount(mountPath string, until *Operation) bool {
 		case operation.Kind == Status:
 			c.checkStatus(mount.buildProposal(operation))
 		case operation.Kind == Commit:
-			if p := mount.buildProposal(operation); len(p.delta) > 0 || operation.Generation != mount.lastGeneration {
+			p := mount.buildProposal(operation)
+			if len(p.delta) > 0 || operation.Generation != mount.lastGeneration {
 				c.addViolation(operation, "P1: a commit of %d changes after generation %d created no generation", len(p.delta), mount.lastGeneration)
-			} else if len(p.touches) > 0 {
+				continue
+			}
+			if c.emptyCommits = append(c.emptyCommits, p); len(p.touches) > 0 {
 				c.droppedTouches = append(c.droppedTouches, p)
 				mount.save(p)
 			}
@@ -314,10 +322,27 @@ func (c *checker) findLatestHead(p proposal) uint64 {
 	return latest
 }
 
+// checkEmptyCommit requires that no commit which was acknowledged before p has broken one of its preconditions.
+// It judges only a mount's first call of commit, because a later one may repeat a call whose result was not acknowledged.
+func (c *checker) checkEmptyCommit(p proposal) {
+	if !p.RequireHead && len(p.RequireUnchanged) == 0 || len(p.Calls) > 1 || slices.ContainsFunc(c.operations, func(other *Operation) bool {
+		return other.Kind == Commit && other.MountPath == p.MountPath && other.getStart() < p.getStart()
+	}) {
+		return
+	}
+	head := p.mountGeneration
+	for head < c.getHead() && c.generations[head+1].operation.getEnd() < p.getStart() {
+		head++
+	}
+	if reason := c.compareHistory(p, head); reason != "" {
+		c.addViolation(p.Operation, "P3: missed conflict of a commit without changes: after base %d, %q", p.mountGeneration, reason)
+	}
+}
+
 // checkRefusal requires a head, among those that storage could have had, at which the rules refuse the proposal.
 func (c *checker) checkRefusal(p proposal) {
-	if len(p.delta) == 0 {
-		c.addViolation(p.Operation, "P3: false conflict without a change of content")
+	if len(p.delta) == 0 && !p.RequireHead && len(p.RequireUnchanged) == 0 {
+		c.addViolation(p.Operation, "P3: false conflict without a change of content or a precondition")
 	}
 	latest := c.findLatestHead(p)
 	head := latest

@@ -74,6 +74,10 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		{"P3: missed conflict", func(o []*Operation) { o[4].Content = o[5].Content }},
 		{"P3: missed conflict", func(o []*Operation) { o[4].RequireHead = true }},
 		{"P3: missed conflict", func(o []*Operation) { o[4].RequireUnchanged = []string{"a"} }},
+		{"P3: missed conflict of a commit without changes", func(o []*Operation) {
+			o[5].Outcome, o[5].Generation, o[5].Content, o[5].RequireUnchanged = Succeeded, 1, o[0].Observed, []string{"a"}
+		}},
+		{"P3: false conflict", func(o []*Operation) { o[5].Content, o[5].RequireUnchanged = o[0].Observed, []string{"c"} }},
 		{"P3: false conflict", func(o []*Operation) { o[5].Content = newSnapshot(map[string]int64{"a": 1, "c": 1}) }},
 		{"names no change", func(o []*Operation) { o[5].Conflicts[0].Generation = 3 }},
 		{"was also returned", func(o []*Operation) { o[4].Generation = 2 }},

@@ -2,6 +2,7 @@ package history
 
 import (
 	"maps"
+	"path"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/dev/bench/tree"
@@ -93,7 +94,23 @@ func (m *model) findReplacementConflict(p proposal, head uint64) string {
 			}
 		}
 	}
+	for changedPath, change := range p.delta {
+		if parent := path.Dir(changedPath); !change[0].Exists() && m.isRecreated(p, parent, head) {
+			return parent
+		}
+	}
 	return ""
+}
+
+// isRecreated reports whether generation head has another directory than the saved one of p, which a commit has deleted.
+func (m *model) isRecreated(p proposal, directory string, head uint64) bool {
+	isDirectory := false
+	for _, upstream := range m.generations[min(max(p.mountGeneration, p.bases[directory]), head)+1 : head+1] {
+		if change, isChanged := upstream.changes[directory]; isChanged && change[0].Mode.IsDir() != change[1].Mode.IsDir() {
+			isDirectory = change[1].Mode.IsDir()
+		}
+	}
+	return isDirectory && p.saved[directory].Mode.IsDir()
 }
 
 // writesWithin reports whether p writes below directory, or changes directory itself in another way than by a second creation.
@@ -114,6 +131,11 @@ func (m *model) findRebaseReplacementConflict(p proposal, head uint64) string {
 			if upstream.operation.Generation > max(p.bases[directory], p.replacedGenerations[directory]) && headContent[directory].Mode.IsDir() {
 				candidates = append(candidates, directory)
 			}
+		}
+	}
+	for directory, entry := range p.saved {
+		if entry.Mode.IsDir() && m.isRecreated(p, directory, head) {
+			candidates = append(candidates, directory)
 		}
 	}
 	differences := tree.FindDifferences(p.saved, headContent, tree.Entry.HasSameContent)

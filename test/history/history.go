@@ -153,6 +153,7 @@ type History struct {
 
 	jobs         []*Job
 	jobSnapshots []JobSnapshot
+	transactions []*Transaction
 }
 
 // New starts a history.

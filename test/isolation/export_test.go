@@ -75,7 +75,7 @@ func TestImport(t *testing.T) {
 		},
 		"reports each source": func(t *testing.T, f *fixture) {
 			f.runScript(`for name in changed same used; do mkdir -p sources/$name; echo 1 >sources/$name/file; done
-				git init -q sources/same; git -C sources/same add file; touch sources/same/.git/index.lock
+				git init -q sources/same; git -C sources/same add file; touch -d tomorrow sources/same/.git/index sources/same/.git/index.lock
 				snapws import sources --prefix $WS-
 				snapws mount $WS-used mount; touch mount/later; snapws commit mount; touch -d 2020-01-01 sources/same/file sources/notes`)
 			require.Regexp(t, `identical +\S+-changed\s+ignored +\S+-notes\s+identical +\S+-same\s+skipped +.git/index.lock .*\s+identical +\S+-used`,

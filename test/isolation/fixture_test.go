@@ -40,7 +40,8 @@ wait_for() { timeout 120 sh -c 'until [ -e "$0" ]; do sleep 0.02; done' "$1"; }
 	}
 	command.Dir = f.directory
 	command.Env = append(command.Environ(), "PATH="+filepath.Dir(f.Binary)+":/usr/sbin:/usr/bin:/sbin:/bin", "SNAPWS_SOCKET="+f.Executors[0].Socket,
-		"WS=ws"+filepath.Base(f.directory), "TOP="+f.directory, "TMPDIR="+f.directory, "AS_USER="+asUser, "PRELUDE="+prelude, "GORACE=atexit_sleep_ms=0")
+		"WS=ws"+filepath.Base(f.directory), "TOP="+f.directory, "TMPDIR="+f.directory, "AS_USER="+asUser, "PRELUDE="+prelude, "GORACE=atexit_sleep_ms=0",
+		"SNAPWS_GUARD_REGISTRY="+f.Directory)
 	// Files, because a process that a failed script leaves behind would keep a pipe open.
 	var outputs [2]*os.File
 	for index := range outputs {

@@ -48,9 +48,10 @@ func TestMountSocket(t *testing.T) {
 			touch sibling/second; snapws commit sibling; run rebase own; test -e own/second
 			run log $WS | grep base_generation; run diff $WS 1 3 | grep second
 			is_denied commit own --to-fork fork; is_denied status sibling; is_denied commit sibling; is_denied rebase sibling
-			run watch $WS --after 2 --count 1 | grep second; is_denied watch other
+			run watch $WS --after 2 --generation-id $(snapws ls $WS --generation 2 --json | grep -Eo "[0-9a-f]{32}" | tail -1) --count 1 | grep second
+			is_denied watch other
 			run ls $WS | grep second; run cat $WS second; run diff $WS 1 3 --patch | grep b/second
-			is_denied ls other; is_denied cat other x; is_denied diff other 1 1 --patch; echo x | is_denied put $WS x --base-generation 3
+			is_denied ls other; is_denied cat other x; is_denied diff other 1 1 --patch; is_denied put $WS x --base-generation 3 --generation-id 00 </dev/null
 			is_denied log other; is_denied diff other 1 1; is_denied export $WS --output archive; is_denied unmount own`)
 
 		checkpoint, err := f.Executors[0].Client.Checkpoint(t.Context(), filepath.Join(f.directory, "sibling"), client.CheckpointOptions{})

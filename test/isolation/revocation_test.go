@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -109,6 +110,15 @@ func TestRemovedStorageNodeIsRevoked(t *testing.T) {
 		require.Error(t, err, "%q", arguments)
 		require.Contains(t, string(output), "is revoked")
 	}
+
+	// An executor that still uses the removed node as a relay must try another route.
+	api := pbconnect.NewStorageServiceClient(newNodeClient(t, removed, identity.Storage), "https://"+cluster.Storage[0].Address)
+	ctx, call := connect.NewClientContext(t.Context())
+	call.RequestHeader().Set("Snapws-Sender", `{"Name": "executor-0", "Role": "executor"}`)
+	testcluster.WaitUntil(t, "the node refuses the removed relay as unavailable", func() bool {
+		_, err := api.GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
+		return connect.CodeOf(err) == connect.CodeUnavailable && strings.Contains(err.Error(), "was removed")
+	})
 }
 
 func TestExecutorCannotNameAnotherSender(t *testing.T) {

@@ -133,7 +133,7 @@ func TestRunEnvironment(t *testing.T) {
 			"an owner has a home directory": func(_ *testing.T, f *fixture) {
 				f.runScript(`snapws create $WS; export XDG_CACHE_HOME=$HOME/.cache
 					for flag in '' --no-isolation; do snapws run $WS --owner 54321:54321 $flag -- sh -c 'mkdir "${XDG_CACHE_HOME:-$HOME/.cache}"'; done
-					test -z "$(ls)"`)
+					test -z "$(find . -mindepth 2)"`)
 			},
 			"an isolated run keeps its exit code, descendants and signals": func(t *testing.T, f *fixture) {
 				output := f.runScript(`snapws create $WS; run="snapws run $WS --owner 54321:54321"

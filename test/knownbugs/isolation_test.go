@@ -13,21 +13,22 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-// A second executor never asks the run's guard to hide its copies, so this case needs no race.
-func TestRunReadsALaterCopyOfASecondExecutor(t *testing.T) {
+// A sandbox inside the run has a mount namespace of its own, which no later cover reaches. So this case needs no race.
+func TestSandboxInARunReadsALaterCopy(t *testing.T) {
 	testcluster.RequirePrivilege(t)
-	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy, ExecutorCount: 2})
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
 	f.Create("ws", "")
 	f.createWorkspace("other", map[string]string{"file": "private"})
 	owner, directory := &client.Owner{UID: 54321, GID: 54321}, f.NewDirectory()
 	require.NoError(t, os.Chmod(directory, 0o777))
 	script := `touch "$1/started"; read line; cat "$1/later/file" >"$1/content"`
-	command := f.newCommand("run", "ws", "--owner", "54321:54321", "--scratch-dir", directory, "--", "sh", "-c", script, "sh", directory)
+	command := f.newCommand("run", "ws", "--owner", "54321:54321", "--scratch-dir", directory, "--",
+		"unshare", "--user", "--map-current-user", "--mount", "sh", "-c", script, "sh", directory)
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
 	exited := f.startProcess(command)
 	testcluster.WaitUntil(t, "the command has started", func() bool { return os.Remove(filepath.Join(directory, "started")) == nil })
-	_, err = f.Executors[1].Client.Mount(t.Context(), "other", filepath.Join(directory, "later"), client.MountOptions{Owner: owner})
+	_, err = f.client.Mount(t.Context(), "other", filepath.Join(directory, "later"), client.MountOptions{Owner: owner})
 	require.NoError(t, err)
 	require.NoError(t, input.Close())
 	testcluster.WaitUntil(t, "the run has ended", func() bool { return isClosed(exited) })

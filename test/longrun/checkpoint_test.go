@@ -35,11 +35,13 @@ var checkpointScripts = map[string]string{
 		upstream 'echo teammate >>log'
 		snapws rebase m --live --merge union
 		snapws commit resumed --merge union
-		fails conflict snapws commit m --merge union
-		fails conflict snapws rebase m --live --merge union
+		fails superseded snapws rebase m --live --merge union
+		fails superseded snapws commit m --merge union
+		fails conflict snapws commit m --merge union --accept-superseded
+		upstream 'echo again >>log'
 		snapws rebase m --live --theirs log
-		upstream 'echo again >>log'; echo last >>m/log
-		snapws commit m --merge union
+		echo last >>m/log
+		snapws commit m
 		equals "$(snapws cat "$WS" log | xargs)" "0 teammate once again last"`,
 	"a checkpoint holds one instant of a running writer": `
 		start_run '(n=0; while n=$((n + 1)); do echo $n >>first; echo $n >>second; done) & until [ -s second ]; do sleep 0.01; done; ready'

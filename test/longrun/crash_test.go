@@ -1,14 +1,14 @@
 package longrun
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/gofrs/flock"
@@ -17,64 +17,23 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/executor/cgroup"
+	"github.com/quillfern/snapws/internal/platform/btrfs"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/internal/platform/pidfile"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-// crashFunction kills the executor at the call whose number is in the file crash of its data directory. Deleting that file reports it.
-const crashFunction = `package snapshot
-
-import (
-	"fmt"
-	"os"
-	"slices"
-	"syscall"
-)
-
-func CrashIfDue() {
-	path := os.Args[slices.Index(os.Args, "--data-dir")+1] + "/crash"
-	var remainingCount int
-	if text, err := os.ReadFile(path); err != nil {
-		return
-	} else if fmt.Sscan(string(text), &remainingCount); remainingCount > 1 {
-		os.WriteFile(path, fmt.Append(nil, remainingCount-1), 0o600)
-		return
-	}
-	os.Remove(path)
-	syscall.Kill(os.Getpid(), syscall.SIGKILL)
-	select {}
-}
-`
-
-// crashPoints maps files to the functions at whose start the executor can crash. There is one between any two effects of a live rebase.
-var crashPoints = map[string][]string{
-	"snapshot/update.go":      {"setExemptBytes", "finish", "Sync"},
-	"snapshot/updatestage.go": {"writeFiles"},
-	"snapshot/updatesteps.go": {"executeStep", "finishDirectory"},
-	"snapshot/updateusers.go": {"CheckDirectoriesUnused", "CheckUnused"},
-	"writeback/liverebase.go": {"FinishLiveRebase"},
-
-	"freeze.go": {"thawCgroup"},
-}
-
-func buildCrashingBinary(t *testing.T) string {
-	directory := filepath.Join(testcluster.GetModuleRoot(t), "internal/executor")
-	files := map[string]string{filepath.Join(directory, "snapshot/crash.go"): crashFunction}
-	for name, functions := range crashPoints {
-		content, err := os.ReadFile(filepath.Join(directory, name))
-		require.NoError(t, err)
-		call := "snapshot.CrashIfDue()"
-		if filepath.Dir(name) == "snapshot" {
-			call = "CrashIfDue()"
+// crashAfterSteps returns a counter of the steps until executor is killed. A step begins between any two effects of a live rebase.
+// The counter is 0 after the kill, and then has no effect.
+func crashAfterSteps(executor *testcluster.Node) *atomic.Int64 {
+	remainingSteps := new(atomic.Int64)
+	executor.HandleAt("liverebase.step", func(context.Context, string) error {
+		if remainingSteps.Load() > 0 && remainingSteps.Add(-1) == 0 {
+			return failpoint.ErrCrash
 		}
-		for _, function := range functions {
-			header := regexp.MustCompile(`(?m)^func (\(\w+ \*\w+\) )?` + function + `\(.*\{$`)
-			require.Len(t, header.FindAll(content, -1), 1, function)
-			content = header.ReplaceAll(content, []byte("$0 "+call))
-		}
-		files[filepath.Join(directory, name)] = string(content)
-	}
-	return testcluster.BuildPatchedBinary(t, files)
+		return nil
+	})
+	return remainingSteps
 }
 
 func getProcessID(t *testing.T, node *testcluster.Node) int {
@@ -101,7 +60,7 @@ func formatRound(round int) string {
 func TestKillAtEachStepShowsNoMixtureAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	testcluster.NewCgroup(t, cgroup.AnyVersion)
-	config := testcluster.Config{StorageCount: 1, Binary: buildCrashingBinary(t)}
+	config := testcluster.Config{StorageCount: 1}
 	runOnEachBackend(t, config, func(t *testing.T, cluster *testcluster.Cluster, _ string) {
 		group, executor, source, mixtures := testcluster.NewCgroup(t, cgroup.AnyVersion), cluster.Executors[0], cluster.NewDirectory(), cluster.NewPath()
 		runShell(t, source, "mkdir kept; seq 9 >merged; touch own; set 0; "+changeRound)
@@ -110,7 +69,7 @@ func TestKillAtEachStepShowsNoMixtureAndLosesNothing(t *testing.T) {
 		process := exec.Command("sh", "-c", observer, mixtures)
 		process.Dir = mount.Path
 		group.StartProcess(process)
-		crashPath, options := filepath.Join(executor.DataDirectory, "crash"), client.RebaseOptions{Live: true, Merge: client.MergeText}
+		remainingSteps, options := crashAfterSteps(executor), client.RebaseOptions{Live: true, Merge: client.MergeText}
 		waitForCrash := func() {
 			testcluster.WaitUntil(t, "the executor has died", func() bool { return !executor.IsRunning() })
 		}
@@ -119,13 +78,12 @@ func TestKillAtEachStepShowsNoMixtureAndLosesNothing(t *testing.T) {
 			commitUpstream(t, cluster, cluster.Executors[1], "ws", func(directory string) { runShell(t, directory, fmt.Sprintf("set %d; %s", round, changeRound)) })
 			runShell(t, mount.Path, fmt.Sprintf("echo own%d | tee -a merged >>own", round))
 			expectedOwn += fmt.Sprintf("own%d\n", round)
-			require.NoError(t, os.WriteFile(crashPath, []byte(strconv.Itoa(round)), 0o600))
+			remainingSteps.Store(int64(round))
 			_, err := executor.Client.Rebase(t.Context(), mount.Path, options)
 			if err == nil {
 				_, err = executor.Client.GetStatus(t.Context(), mount.Path) // It waits for the steps that follow the reply.
 			}
-			if _, statErr := os.Stat(crashPath); statErr == nil {
-				require.NoError(t, os.Remove(crashPath))
+			if remainingSteps.Swap(0) > 0 {
 				if err == nil {
 					require.GreaterOrEqual(t, frozenCount, 10)
 					t.Logf("%d steps, %d of them frozen", round-1, frozenCount)
@@ -140,9 +98,9 @@ func TestKillAtEachStepShowsNoMixtureAndLosesNothing(t *testing.T) {
 					require.Contains(t, []string{formatRound(round - 1), formatRound(round)}, runShell(t, mount.Path, showRound))
 				}
 				if group.IsFrozen() && round%3 == 0 {
-					require.NoError(t, os.WriteFile(crashPath, []byte(strconv.Itoa(1+round%2)), 0o600))
+					remainingSteps.Store(int64(1 + round%2))
 					require.NoError(t, executor.Node.Start())
-					testcluster.WaitUntil(t, "the recovery has reached its crash point", func() bool { _, err := os.Stat(crashPath); return err != nil })
+					testcluster.WaitUntil(t, "the recovery has reached its crash point", func() bool { return remainingSteps.Load() <= 0 })
 					waitForCrash()
 				}
 				require.NoError(t, executor.Node.Start())
@@ -164,42 +122,41 @@ func TestKillAtEachStepShowsNoMixtureAndLosesNothing(t *testing.T) {
 	})
 }
 
-// cutPower stops the volume that descriptor is open on, as a power loss would. With keepsJournal, its journal was committed just before.
-func cutPower(t *testing.T, descriptor int, keepsJournal bool) {
-	const shutdownRequest, flushJournal, flushNothing = 0x8004587d, 1, 2
-	flag := flushNothing
-	if keepsJournal {
-		flag = flushJournal
+// cutPower stops the pool that descriptor is open on, as a power loss would. With keepsTransaction, its metadata was committed just before.
+func cutPower(t *testing.T, descriptor int, keepsTransaction bool) {
+	const shutdownRequest, flushNothing = 0x8004587d, 2
+	if keepsTransaction {
+		require.NoError(t, btrfs.CommitTransaction(descriptor))
 	}
-	// Linux 6.1 and 6.12 discard the blocks that an aborted transaction freed, which a machine without power cannot.
-	context, err := unix.Fspick(descriptor, "../../..", unix.FSPICK_CLOEXEC)
+	err := unix.IoctlSetPointerInt(descriptor, shutdownRequest, flushNothing)
+	if errors.Is(err, unix.ENOTTY) {
+		t.Skip("Btrfs has no shutdown before Linux 6.19")
+	}
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(unix.FsconfigSetFlag(context, "nodiscard"), unix.FsconfigReconfigure(context), unix.Close(context)))
-	require.NoError(t, unix.IoctlSetPointerInt(descriptor, shutdownRequest, flag))
 }
 
-// openVolume opens the upper directory of an executor's only mount.
-func openVolume(t *testing.T, executor *testcluster.Node) int {
+// openUpperDirectory opens that of an executor's only mount.
+func openUpperDirectory(t *testing.T, executor *testcluster.Node) int {
 	links, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", getProcessID(t, executor)))
 	require.NoError(t, err)
 	for _, link := range links {
-		if target, _ := os.Readlink(link); strings.HasPrefix(target, "/runs/") && strings.HasSuffix(target, "/upper") {
+		if target, _ := os.Readlink(link); !strings.Contains(target, "/mounts/") && strings.HasSuffix(target, "/upper") {
 			if descriptor, err := unix.Open(link, unix.O_DIRECTORY|unix.O_CLOEXEC, 0); err == nil {
 				return descriptor
 			}
 		}
 	}
-	t.Skip("this executor's mounts have no volume")
+	require.FailNow(t, "the executor has no upper directory in a pool")
 	return -1
 }
 
-// waitUntilVolumeHasEnded waits for the mount namespaces of other tests, which inherit the mount and keep its stopped file system.
-func waitUntilVolumeHasEnded(t *testing.T, executor *testcluster.Node) {
-	paths, err := filepath.Glob(filepath.Join(executor.DataDirectory, "mounts/overlay/mounts/*/upper"))
+// waitUntilPoolHasEnded waits for the mount namespaces of other tests, which inherit the mount and keep its stopped file system.
+func waitUntilPoolHasEnded(t *testing.T, executor *testcluster.Node) {
+	paths, err := filepath.Glob(filepath.Join(executor.DataDirectory, "mounts/overlay/pool/*"))
 	require.NoError(t, err)
 	require.Len(t, paths, 1)
 	lock := flock.New(paths[0]) // The image's loop device holds it.
-	testcluster.WaitUntil(t, "the volume's loop device is detached", func() bool { isLocked, _ := lock.TryLock(); return isLocked })
+	testcluster.WaitUntil(t, "the pool's loop device is detached", func() bool { isLocked, _ := lock.TryLock(); return isLocked })
 	require.NoError(t, lock.Close())
 }
 
@@ -207,30 +164,31 @@ func waitUntilVolumeHasEnded(t *testing.T, executor *testcluster.Node) {
 func TestPowerLossDuringALiveRebaseLeavesOneGeneration(t *testing.T) {
 	t.Parallel()
 	group := testcluster.NewCgroup(t, cgroup.AnyVersion)
-	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, Backend: testcluster.Overlay, Binary: buildCrashingBinary(t)})
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, Backend: testcluster.Overlay})
 	executor, source := cluster.Executors[0], cluster.NewDirectory()
 	runShell(t, source, "mkdir kept; seq 9 >merged; touch own; set 0; "+changeRound)
 	cluster.Create("ws", source)
 	mount := cluster.Mount(executor, "ws", client.MountOptions{Cgroup: group.Path})
-	crashPath, options, expectedOwn := filepath.Join(executor.DataDirectory, "crash"), client.RebaseOptions{Live: true, Merge: client.MergeText}, ""
-	// An even step keeps the volume's journal. The last two lie beyond the rebase.
+	remainingSteps, options, expectedOwn := crashAfterSteps(executor), client.RebaseOptions{Live: true, Merge: client.MergeText, AcceptTornFiles: true}, ""
+	// An even step commits the pool's transaction. The last two lie beyond the rebase.
 	for index, step := range []int{4, 8, 11, 12, 16, 21, 22, 23, 1000, 1001} {
 		round := index + 1
 		commitUpstream(t, cluster, cluster.Executors[1], "ws", func(directory string) { runShell(t, directory, fmt.Sprintf("set %d; %s", round, changeRound)) })
 		runShell(t, mount.Path, fmt.Sprintf("echo own%d >>merged; sync -f .", round))
 		expectedOwn += fmt.Sprintf("own%d\n", round)
-		volume := openVolume(t, executor)
-		require.NoError(t, os.WriteFile(crashPath, []byte(strconv.Itoa(step)), 0o600))
+		upper := openUpperDirectory(t, executor)
+		remainingSteps.Store(int64(step))
 		rebased, _ := executor.Client.Rebase(t.Context(), mount.Path, options) // After a crash it has generation 0.
-		require.NoError(t, errors.Join(executor.Node.Kill(t.Context()), os.RemoveAll(crashPath)))
-		cutPower(t, volume, step%2 == 0)
-		require.NoError(t, errors.Join(unix.Close(volume), unix.Unmount(mount.Path, unix.MNT_DETACH)))
-		waitUntilVolumeHasEnded(t, executor)
+		require.NoError(t, executor.Node.Kill(t.Context()))
+		remainingSteps.Store(0)
+		cutPower(t, upper, step%2 == 0)
+		require.NoError(t, errors.Join(unix.Close(upper), unix.Unmount(mount.Path, unix.MNT_DETACH)))
+		waitUntilPoolHasEnded(t, executor)
 		require.NoError(t, executor.Node.Start())
 		executor.WaitReady()
 		status, err := executor.Client.GetStatus(t.Context(), mount.Path)
 		require.NoError(t, err)
-		require.Empty(t, status.Problem)
+		require.Equal(t, string(client.ErrBaseDamaged), status.Problem)
 		require.GreaterOrEqual(t, status.Generation, rebased.Generation, "step %d undid a rebase that returned", step)
 		require.Equal(t, []client.Change{{Path: "merged", Kind: "modified"}}, status.Changes, "step %d", step)
 		require.Equal(t, formatRound(int(status.Generation)-1)+expectedOwn, runShell(t, mount.Path, showRound+"; grep own merged"), "step %d", step)

@@ -60,7 +60,11 @@ func (f *follower) follow(ctx context.Context, t *testing.T) {
 	defer socket.Close()
 	seen, shown, shownTime := f.mount.Generation, f.mount.Generation, time.Now()
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		for event, err := range socket.Watch(ctx, f.mount.Workspace, client.WatchOptions{After: new(seen)}) {
+		listing, err := socket.ListFiles(ctx, f.mount.Workspace, "", client.ListOptions{Generation: seen})
+		if err != nil {
+			continue
+		}
+		for event, err := range socket.Watch(ctx, f.mount.Workspace, client.WatchOptions{After: new(seen), GenerationID: listing.GenerationID}) {
 			if err == nil && event.Generation > shown {
 				var result client.RebaseResult
 				if result, err = socket.Rebase(ctx, f.mount.Path, client.RebaseOptions{Live: true}); err == nil {

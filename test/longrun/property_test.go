@@ -103,7 +103,9 @@ func playMountPair(t *testing.T, cluster *testcluster.Cluster, seed uint64) {
 		}
 		if rebaseBoth(client.RebaseOptions{Merge: merge}) {
 			compareBoth(own)
-			rebaseBoth([]client.RebaseOptions{{Ours: []string{"."}}, {Theirs: []string{"."}}}[random.IntN(2)])
+			options := []client.RebaseOptions{{Ours: []string{"."}}, {Theirs: []string{"."}}}[random.IntN(2)]
+			options.Deletions = []client.Deletions{client.DeletionsKeep, client.DeletionsRestore}[step%2]
+			rebaseBoth(options)
 		}
 		if step == stepCount/2 {
 			executor.Restart()

@@ -34,7 +34,19 @@ var rebaseScripts = map[string]string{
 		snapws log $WS --json | grep -q '"base_generation": *2'
 		snapws mount $WS fresh; rm m/pipe; diff -r m fresh
 		snapws unmount m
-		equals "$(ls -A | grep -c snapws- || true)" 0`,
+		snapws unmount fresh; equals "$(ls -A | grep -c '^.snapws-' || true)" 0`,
+
+	// The staged files enter an overlay's upper directory while the overlay has cached a listing and missing names.
+	"UpdatesCachedListingsAndMissingNames": createMount + `
+		upstream 'mkdir added; echo 1 >added/file; echo 2 >new'
+		python3 -c 'if True:
+			import os, subprocess
+			root = os.open("m", os.O_RDONLY); before = os.listdir(root)
+			assert not os.path.exists("m/added") and not os.path.exists("m/new")
+			subprocess.run(["snapws", "rebase", "m", "--live"], check=True)
+			assert sorted(os.listdir(root)) == sorted(os.listdir("m")) == sorted(before + ["added", "new"])'
+		mv m/added m/moved; echo 3 >>m/moved/file; rm m/new; snapws commit m
+		snapws mount $WS fresh; diff -r m fresh; equals "$(xargs <fresh/moved/file)" "1 3"`,
 
 	"EndsAReplacementWithEqualContent": createMount + `
 		cp -a m/deleted m/copy; rm -r m/deleted; mv m/copy m/deleted
@@ -44,6 +56,13 @@ var rebaseScripts = map[string]string{
 		# A later replacement still counts.
 		rm -r m/deleted; mkdir m/deleted; echo 3 >m/deleted/new
 		fails conflict snapws commit m`,
+
+	"EndsAReplacementWhoseDeletionIsSaved": createMount + `
+		rm -r m/deleted; snapws commit m
+		upstream 'mkdir deleted; echo 1 >deleted/kept'
+		mkdir m/deleted; echo 1 >m/deleted/first; snapws rebase m --live
+		snapws mount $WS second; echo 1 >second/deleted/second
+		snapws commit m; snapws commit second`,
 
 	"IncomingTimeChangesOnlyOneHardLink": createMount + `
 		(cd m; printf 'output: other\n\tcp other output\n' >Makefile; make; ln output published; ln -P link link2); snapws commit m
@@ -96,7 +115,8 @@ var rebaseScripts = map[string]string{
 		snapws create $WS; upstream 'seq 3 >notes'; snapws config $WS --exclude '*.bak'
 		snapws mount $WS m --cgroup $CGROUP; mv m/notes m/notes.bak
 		upstream 'rm notes'; snapws rebase m --live --merge text
-		equals "$(list_changes m)" added:notes.bak`,
+		equals "$(list_changes m)" ""
+		snapws commit m --save notes.bak; equals "$(snapws cat $WS notes.bak | xargs)" "1 2 3"`,
 
 	"WriterOfOtherFilesDoesNotBlock": createMount + `
 		start_run 'touch $TOP/ready; while :; do echo line >>kept/log; echo >kept/scratch; rm kept/scratch; done'
@@ -182,11 +202,13 @@ open(\"$TOP/ready\", \"w\"); time.sleep(600)"'
 		stop_run; snapws rebase m --live
 		equals "$(sqlite3 m/data.db 'select * from t')" 1`,
 
-	"IncomingFileStaysSavedWhenItMovesToAnExcludedPath": createMount + `
+	"MoveOfAnIncomingFileToAnExcludedPathIsRefused": createMount + `
 		snapws config $WS --exclude '*.old'; echo mine >m/mine
 		upstream 'echo 1 >new'; snapws rebase m --live
 		echo rewritten >m/new; mv m/new m/new.old; touch m/other.old
-		equals "$(list_changes m)" "added:mine deleted:new added:new.old"`,
+		equals "$(list_changes m)" "added:mine deleted:new"
+		fails invalid_argument snapws commit m
+		snapws commit m --save new.old --omit .; equals "$(snapws cat $WS new.old)" rewritten; fails not_found snapws cat $WS other.old`,
 
 	"CheckpointContinuesFromTheRebasedGeneration": createMount + `
 		upstream 'sed -i 9s/9/first/ lines; rm -r deleted'; snapws rebase m --live; sed -i 1s/1/ours/ m/lines
@@ -216,10 +238,9 @@ const sizeLimitScript = `
 	if head -c 900000 /dev/urandom 2>/dev/null >m/beyond; then exit 1; fi
 	upstream 'head -c 5000000 /dev/urandom >later'; snapws rebase m --live
 	snapws commit m; snapws mount $WS fresh; diff -r m fresh
-	# The volume has room for any rebase, and still bounds the run's inodes.
-	snapws create $WS-empty; snapws mount $WS-empty empty --cgroup $CGROUP --size-limit 2MiB
-	(cd empty; seq 2000 | xargs touch 2>/dev/null || true)
-	timeout 120 sh -c 'while echo 1 >empty/1; do sleep 0.1; done' 2>/dev/null`
+	# The limit of a mount that can be rebased bounds the run's inodes too.
+	snapws create $WS-empty; snapws mount $WS-empty empty --cgroup $CGROUP --size-limit 128KiB
+	index=0; while true 2>/dev/null >empty/$index; do index=$((index + 1)); test $index -lt 2000; done`
 
 func TestLiveRebase(t *testing.T) {
 	t.Parallel()

@@ -31,13 +31,15 @@ func TestLiveRebaseKeepsItsPinAndMergesAfterCollection(t *testing.T) {
 		require.NotZero(t, pinCount)
 		require.Equal(t, pinCount, countPins())
 
+		change("echo 1 >unpinned")
 		change("sed -i 9s/9/theirs/ lines")
-		testcluster.WaitUntil(t, "the generation of the rebase is collected", func() bool {
+		testcluster.WaitUntil(t, "only the two bases and the head are retained", func() bool {
 			_, err := executor.Client.Collect(t.Context(), "ws")
 			log, logErr := executor.Client.ReadLog(t.Context(), "ws", client.LogOptions{})
 			require.NoError(t, errors.Join(err, logErr))
 			require.EqualValues(t, 1, log[len(log)-1].Generation)
-			return len(log) == 2
+			require.EqualValues(t, 2, log[len(log)-2].Generation)
+			return len(log) == 3
 		})
 		executor.Restart()
 		runShell(t, mount.Path, "sed -i 1s/1/ours/ lines; echo end >>large; mv moved renamed")

@@ -10,10 +10,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -25,7 +27,7 @@ func readFile(t *testing.T, path string) string {
 
 func TestOperatorsSeeAConflict(t *testing.T) {
 	debug := []string{"--log-level=debug"}
-	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, StorageFlags: debug, ExecutorFlags: debug})
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, GatewayCount: 1, StorageFlags: debug, ExecutorFlags: debug})
 	executor := cluster.Executors[0]
 	cluster.Create("notes", "")
 	const name = "memory\x1b[2J\xff"
@@ -39,6 +41,9 @@ func TestOperatorsSeeAConflict(t *testing.T) {
 		require.Equal(t, min(index, 1)*3, exitCode)
 	}
 	_, err := executor.Client.Collect(t.Context(), "")
+	require.NoError(t, err)
+	token := cluster.IssueToken(access.Grant{Subject: "api", Prefix: "acme/", Rights: []access.Right{access.Read}}, time.Hour)
+	_, err = cluster.Gateways[0].NewClient(token).ListWorkspaces(t.Context())
 	require.NoError(t, err)
 
 	t.Run("contention", func(t *testing.T) {

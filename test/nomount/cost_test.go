@@ -87,7 +87,8 @@ func BenchmarkFileCalls(b *testing.B) {
 		require.NoError(b, err)
 		measure("cat", func() { requireFile(b, cold, files[(count+1)*7919%len(files)]) })
 		measure("put", func() {
-			_, err = warm.Client.Put(b.Context(), "ws", "put", bytes.NewReader(fmt.Append(nil, count)), client.PutOptions{BaseGeneration: result.Generation})
+			options := client.PutOptions{BaseGeneration: result.Generation, GenerationID: result.GenerationID}
+			_, err = warm.Client.Put(b.Context(), "ws", "put", bytes.NewReader(fmt.Append(nil, count)), options)
 		})
 		require.NoError(b, err)
 	}
@@ -104,6 +105,7 @@ func BenchmarkWatch(b *testing.B) {
 		b.Run(fmt.Sprint(watcherCount), func(b *testing.B) {
 			cluster := testcluster.Start(b, testcluster.Config{StorageCount: 5})
 			cluster.Create("ws", "")
+			watchOptions := client.WatchOptions{After: new(uint64(1)), GenerationID: testcluster.GetGenerationID(b, cluster.Executors[0].Client, "ws", 1)}
 			ctx, cancel := context.WithCancel(b.Context())
 			var watchers sync.WaitGroup
 			defer watchers.Wait()
@@ -111,7 +113,7 @@ func BenchmarkWatch(b *testing.B) {
 			arrivals := make(chan time.Time, watcherCount)
 			for range watcherCount {
 				watchers.Go(func() {
-					for _, err := range cluster.Executors[1].Client.Watch(ctx, "ws", client.WatchOptions{After: new(uint64(1))}) {
+					for _, err := range cluster.Executors[1].Client.Watch(ctx, "ws", watchOptions) {
 						if err == nil {
 							arrivals <- time.Now()
 						}
@@ -128,7 +130,8 @@ func BenchmarkWatch(b *testing.B) {
 			startSeconds, startCount := readCosts()
 			var delays []time.Duration
 			for generation := uint64(1); b.Loop(); generation++ {
-				_, err := cluster.Executors[0].Client.Put(ctx, "ws", "note", bytes.NewReader(fmt.Append(nil, generation)), client.PutOptions{BaseGeneration: generation})
+				_, err := cluster.Executors[0].Client.Put(ctx, "ws", "note", bytes.NewReader(fmt.Append(nil, generation)),
+					testcluster.GetPutOptions(b, cluster.Executors[0].Client, "ws", generation))
 				require.NoError(b, err)
 				committed := time.Now()
 				for range watcherCount {

@@ -73,6 +73,7 @@ func (f *fixture) requireContent(path, expected string) {
 }
 
 func (f *fixture) put(path, content string, options client.PutOptions) (client.CommitResult, error) {
+	options.GenerationID = f.getGenerationID(options.BaseGeneration)
 	return f.writer.Put(f.t.Context(), f.workspace, path, strings.NewReader(content), options)
 }
 
@@ -177,12 +178,15 @@ func testPutFollowsPathRules(t *testing.T, f *fixture) {
 		Atomic: []string{"index/"}, Exclude: []string{"*.tmp"}, Merge: []client.MergeRule{{Glob: "*.txt", Mode: "union"}},
 	})
 	require.NoError(t, err)
-	conflictingPaths := map[string]string{"index/a": "index/b", "data.db-wal": "data.db", "log.txt": "log.txt", "repository/.git/index": "repository/.git/HEAD"}
+	conflictingPaths := map[string]string{"index/a": "index/b", "data.db-wal": "data.db", "repository/.git/index": "repository/.git/HEAD"}
 	for first, second := range conflictingPaths {
 		f.requirePut(first, "1\nfirst\n", 1)
 		_, err := f.put(second, "1\nsecond\n", client.PutOptions{BaseGeneration: 1})
 		assert.ErrorIs(t, err, client.ErrConflict, second)
 	}
+	assert.Empty(t, f.requirePut("log.txt", "1\nfirst\n", 1).MergedPaths)
+	assert.Equal(t, []string{"log.txt"}, f.requirePut("log.txt", "1\nsecond\n", 1).MergedPaths)
+	assert.Equal(t, "1\nfirst\nsecond\nend", f.runScript(t.TempDir(), "snapws cat $WS log.txt; echo -n end"))
 	result := f.requirePut("scratch.tmp", "x", 1)
 	assert.False(t, result.Changed)
 	assert.Len(t, result.Skipped, 1)
@@ -259,20 +263,20 @@ func testPutRefusesBadInput(t *testing.T, f *fixture) {
 
 	failure := errors.New("input failed")
 	interrupted := io.MultiReader(bytes.NewReader(make([]byte, 1<<20)), iotest.ErrReader(failure))
-	_, err = f.writer.Put(t.Context(), f.workspace, "x", interrupted, client.PutOptions{BaseGeneration: 1})
+	_, err = f.writer.Put(t.Context(), f.workspace, "x", interrupted, testcluster.GetPutOptions(t, f.writer, f.workspace, 1))
 	assert.ErrorIs(t, err, failure)
 	assert.EqualValues(t, 2, f.requirePut("x", "whole", 1).Generation)
 }
 
 func testFileCommands(t *testing.T, f *fixture) {
 	f.create(oddTree)
-	output := f.runScript(t.TempDir(), `printf 0123456789 | snapws put $WS digits --base-generation 1 -m add
+	output := f.runScript(t.TempDir(), `printf 0123456789 | snapws put --accept-pipe $WS digits --base-generation $(with_id 1) -m add
 		snapws cat $WS digits --offset 2 --length 3 --json; snapws cat $WS digits --offset 6 --output part --json; cat part
 		snapws ls $WS d/a --json; snapws ls $WS --json | grep -c path_base64
-		echo stale | snapws put $WS digits --base-generation 1 2>/dev/null || echo $?
+		echo stale | snapws put --accept-pipe $WS digits --base-generation $(with_id 1) 2>/dev/null || echo $?
 		snapws put $WS digits 2>/dev/null || echo $?
-		snapws put $WS digits --base-generation 2 --delete
-		mkfifo stalled; snapws put $WS digits --base-generation 3 --timeout 300ms <>stalled 2>/dev/null || echo $?`)
+		snapws put $WS digits --base-generation $(with_id 2) --delete
+		mkfifo stalled; snapws put --accept-pipe $WS digits --base-generation $(with_id 3) --timeout 300ms <>stalled 2>/dev/null || echo $?`)
 	assert.Regexp(t, `^Committed generation 2 of \S+
 234{"generation":2,"size":4,"file_size":10,"workspace_id":"[0-9a-f]{32}","generation_id":"[0-9a-f]{32}"}
 6789{"generation":2,"entries":\[{"path":"d/a","type":"file","size":2,"mode":488,"modified_time":"2001-02-0.T..:..:06.789Z","target":""}\],`+

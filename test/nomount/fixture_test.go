@@ -42,7 +42,7 @@ func runSubtests(t *testing.T, config testcluster.Config, tests map[string]func(
 func (f *fixture) runScript(directory, script string) string {
 	f.t.Helper()
 	return testcluster.RunTool(f.t, "env", "--chdir", directory, "PATH="+filepath.Dir(f.Binary)+":"+os.Getenv("PATH"),
-		"SNAPWS_SOCKET="+f.Executors[1].Socket, "WS="+f.workspace, "GORACE=atexit_sleep_ms=0", "bash", "-euc", script)
+		"SNAPWS_SOCKET="+f.Executors[1].Socket, "WS="+f.workspace, "GORACE=atexit_sleep_ms=0", "bash", "-euc", defineWithID+script)
 }
 
 // create creates the workspace from what script writes.
@@ -72,3 +72,13 @@ func (f *fixture) commit(scripts ...string) {
 		require.NoError(f.t, f.writer.Unmount(f.t.Context(), directory, client.UnmountOptions{}))
 	}
 }
+
+func (f *fixture) getGenerationID(generation uint64) string {
+	if generation == 0 {
+		return ""
+	}
+	return testcluster.GetGenerationID(f.t, f.writer, f.workspace, generation)
+}
+
+// defineWithID defines a shell function that prints a generation of $WS, and the flag with its ID.
+const defineWithID = `with_id() { echo $1 --generation-id $(snapws ls $WS --generation $1 --json | sed 's/.*"generation_id":"//; s/".*//'); }; `

@@ -42,6 +42,7 @@ func readCallLog(t *testing.T, executor *testcluster.Node, name string) (lines [
 func listPhases(timings client.Timings) []string { return slices.Collect(maps.Keys(timings)) }
 
 func TestResultsAndLogExplainARun(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	const fileSize = 1_000_000
 	f := newFixture(t, testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 3, ExecutorFlags: []string{"--log-format", "json"}}))

@@ -18,7 +18,10 @@ import (
 // startWatch returns the function that waits for the next event on the reader.
 func (f *fixture) startWatch(afterGeneration uint64, path string) func() (client.WatchEvent, error) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), testcluster.WaitTimeout)
-	next, stop := iter.Pull2(f.reader.Watch(ctx, f.workspace, client.WatchOptions{After: &afterGeneration, Path: path}))
+	listing, err := f.reader.ListFiles(ctx, f.workspace, "", client.ListOptions{})
+	require.NoError(f.t, err)
+	next, stop := iter.Pull2(f.reader.Watch(ctx, f.workspace,
+		client.WatchOptions{After: &afterGeneration, WorkspaceID: listing.WorkspaceID, GenerationID: f.getGenerationID(afterGeneration), Path: path}))
 	f.t.Cleanup(func() { cancel(); stop() })
 	return func() (client.WatchEvent, error) {
 		event, err, _ := next()
@@ -59,7 +62,7 @@ func TestWatch(t *testing.T) {
 		"CommandLine": func(t *testing.T, f *fixture) {
 			f.create("mkdir d")
 			f.commit("touch d/a dd", "touch e", "touch d/b")
-			lines := strings.Split(strings.TrimSpace(f.runScript("/", "snapws watch $WS --after 1 --path ./d/ --count 2")), "\n")
+			lines := strings.Split(strings.TrimSpace(f.runScript("/", "snapws watch $WS --after $(with_id 1) --path ./d/ --count 2")), "\n")
 			require.Len(t, lines, 2)
 			assert.Regexp(t, `^{"generation":2,"author":"[^"]+","message":"edit","time":"[^"]+Z",.*`+
 				`"changes":\[{"path":"d/a","kind":"added"}\],"workspace_id":"[0-9a-f]{32}","generation_id":"[0-9a-f]{32}"}$`, lines[0])

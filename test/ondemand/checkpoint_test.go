@@ -9,7 +9,7 @@ import (
 )
 
 func TestResumedMountInheritsAFailedRead(t *testing.T) {
-	forEachAttachment(t, []replacement{withoutBackgroundDownloads}, []string{"--read-timeout", "1s"}, func(f *fixture) {
+	forEachAttachment(t, []injection{withoutBackgroundDownloads}, []string{"--read-timeout", "1s"}, func(f *fixture) {
 		mount := f.mountWithFailedIndexRead()
 		checkpoint, err := f.executor.Client.Checkpoint(f.Context(), mount.Path, client.CheckpointOptions{})
 		require.NoError(f, err)

@@ -7,23 +7,24 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
 func TestSegmentCompletesWhileTheServerAddsIt(t *testing.T) {
-	const statement = "if err := s.addFile(&pb.DeviceSegment{Id: segmentID.Bytes(), Size: size}"
-	withSlowAddition := replacement{"internal/executor/device/session.go", statement, "time.Sleep(2 * time.Second); " + statement}
 	// The download ends during the addition. The second delay keeps a layer of complete files from replacing the mount's.
-	withLateDownload := withoutBackgroundDownloads
-	withLateDownload.new = "time.Sleep(time.Second); " + withLateDownload.old + "; time.Sleep(3 * time.Second)"
+	withDelays := func(executor *testcluster.Node) {
+		executor.DelayAt("device.add-segment", 2*time.Second)
+		executor.DelayAt("fetch.before-completion", time.Second)
+		executor.DelayAt("fetch.after-completion", 3*time.Second)
+	}
 	config := newSmallConfig()
 	config.ExecutorFlags = append(config.ExecutorFlags, "--read-timeout=1m")
-	forEachAttachmentWithConfig(t, []replacement{withSlowAddition, withLateDownload}, config, smallSpec, func(f *fixture) {
-		mount := f.Mount(f.executor, workspace, client.MountOptions{Lazy: true})
+	forEachAttachmentWithConfig(t, []injection{withDelays}, config, smallSpec, func(f *fixture) {
+		mount := f.Mount(f.executor, workspace, f.onDemand)
 		f.requireIntact(mount, f.startReaders(mount))
 	})
 }
@@ -42,7 +43,7 @@ func (f *fixture) listSegmentLoopDevices() (directories []string) {
 
 func TestLoopDevicesSwitchToCompleteSegments(t *testing.T) {
 	forEachAttachmentWithConfig(t, onlyOnDemand, newSmallConfig(), smallSpec, func(f *fixture) {
-		if !strings.HasSuffix(f.Name(), "/loop") {
+		if strings.HasSuffix(f.Name(), "/direct") {
 			f.Skip("this attachment has no loop devices")
 		}
 		mount := f.mountIncomplete()

@@ -14,6 +14,7 @@ import (
 
 func TestExternalDeviceServerOutlastsItsExecutors(t *testing.T) {
 	forEachAttachmentWithConfig(t, onlyOnDemand, newSmallConfig(), smallSpec, func(f *fixture) {
+		f.onDemand.Lazy = true // Without a standby, the default is complete.
 		readInstance := func() string {
 			marker, _ := os.ReadFile(f.executor.GetDeviceMarkerPath()) // It is absent between two instances.
 			return string(marker)
@@ -32,6 +33,8 @@ func TestExternalDeviceServerOutlastsItsExecutors(t *testing.T) {
 		testcluster.WaitUntil(f, "the server starts over", func() bool { return readInstance() != firstInstance })
 		f.executor.Restart()
 
+		f.Create("other", f.source)
+		require.True(f, f.Mount(f.executor, "other", client.MountOptions{}).Complete)
 		mount := f.mountNewWorkspace()
 		require.False(f, mount.Complete)
 		f.executor.Kill()

@@ -1,6 +1,7 @@
 package ondemand
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -35,7 +36,7 @@ func newSmallConfig(storageFlags ...string) testcluster.Config {
 func (f *fixture) mountNewWorkspace() client.Mount {
 	name := "ws-" + filepath.Base(f.NewPath())
 	f.Create(name, f.source)
-	return f.Mount(f.executor, name, client.MountOptions{Lazy: true})
+	return f.Mount(f.executor, name, f.onDemand)
 }
 
 func (f *fixture) discardMount(mount client.Mount) {
@@ -56,9 +57,9 @@ func (f *fixture) requireIntact(mount client.Mount, readers []*process) {
 // A kill meets the executor while it downloads, serves misses, completes a segment or recovers.
 func TestReadsSurviveExecutorKills(t *testing.T) {
 	t.Parallel()
-	for name, replacements := range map[string][]replacement{"background": nil, "misses": onlyOnDemand} {
+	for name, injections := range map[string][]injection{"background": nil, "misses": onlyOnDemand} {
 		t.Run(name, func(t *testing.T) {
-			forEachAttachmentWithConfig(t, replacements, newSmallConfig(), smallSpec, func(f *fixture) {
+			forEachAttachmentWithConfig(t, injections, newSmallConfig(), smallSpec, func(f *fixture) {
 				random, count, mountCount := rand.New(rand.NewPCG(*seed, 0)), 0, 0
 				for ; count < *killCount; mountCount++ {
 					mount := f.mountNewWorkspace()
@@ -130,7 +131,7 @@ func TestKilledDeviceServerGivesNoWrongBytes(t *testing.T) {
 			f.requireExit(readers, 0, exitReadFailed)
 			f.requireExit(f.startReaders(mount), 0, exitReadFailed) // No failed read has left a page or a partial copy.
 			require.ErrorIs(f, f.commitFile(mount, client.CommitOptions{}), client.ErrBaseReadFailed)
-			later := f.Mount(f.executor, mount.Workspace, client.MountOptions{Lazy: true})
+			later := f.Mount(f.executor, mount.Workspace, f.onDemand)
 			f.requireIntact(later, f.startReaders(later))
 			f.discardMount(mount)
 		}
@@ -161,11 +162,8 @@ func TestKilledReadersGiveOthersNoWrongBytes(t *testing.T) {
 }
 
 func TestReadsOutlastCorruptAndDeadPeers(t *testing.T) {
-	const statement = "frame.Index = uint32(index)"
-	withCorruptFrames := replacement{
-		"internal/executor/peer/server.go", statement, statement + "; frame.Data = slices.Clone(frame.Data); frame.Data[len(frame.Data)/2] ^= 1",
-	}
-	forEachAttachmentWithConfig(t, []replacement{withCorruptFrames}, testcluster.Config{StorageCount: 1, ExecutorCount: 5}, smallSpec, func(f *fixture) {
+	withCorruptFrames := func(executor *testcluster.Node) { executor.FailAt("peer.corrupt-frame", errors.New("injected")) }
+	forEachAttachmentWithConfig(t, []injection{withCorruptFrames}, testcluster.Config{StorageCount: 1, ExecutorCount: 5}, smallSpec, func(f *fixture) {
 		peer := f.Executors[4]
 		require.Equal(f, f.executor.Zone, peer.Zone)
 		for index, fault := range []struct{ beforeMount, afterMount func() }{{func() {}, func() {}}, {peer.Pause, peer.Kill}, {peer.Kill, func() {}}} {
@@ -180,7 +178,7 @@ func TestReadsOutlastCorruptAndDeadPeers(t *testing.T) {
 				return err == nil && slices.ContainsFunc(locations, func(l client.Location) bool { return l.Name == peer.Name && l.Complete })
 			})
 			fault.beforeMount()
-			mount := f.Mount(f.executor, name, client.MountOptions{Lazy: true})
+			mount := f.Mount(f.executor, name, f.onDemand)
 			readers := f.startReaders(mount)
 			fault.afterMount()
 			f.requireIntact(mount, readers)
@@ -194,7 +192,7 @@ func TestReadsOutlastCorruptAndDeadPeers(t *testing.T) {
 // replaceContent commits, through the other executor, a generation that keeps only one file of the first.
 func (f *fixture) replaceContent() {
 	writer := f.Executors[0]
-	mount := f.Mount(writer, workspace, client.MountOptions{})
+	mount := f.Mount(writer, workspace, client.MountOptions{Complete: true})
 	for index := 1; index < f.spec.FileCount; index++ {
 		require.NoError(f, os.Remove(filepath.Join(mount.Path, f.spec.GetFile(index).Path)))
 	}
@@ -215,7 +213,7 @@ func (f *fixture) collectUntilSwept() {
 func TestReadsFollowCompactedChunks(t *testing.T) {
 	forEachAttachmentWithConfig(t, onlyOnDemand, newSmallConfig("--retention=1ms"), tree.NewSpec(1, 200, 30_000_000), func(f *fixture) {
 		// The mounted generation keeps only the small files, so collection rewrites their packs.
-		writer := f.Mount(f.Executors[0], workspace, client.MountOptions{})
+		writer := f.Mount(f.Executors[0], workspace, client.MountOptions{Complete: true})
 		for rank, removedBytes := 0, int64(0); removedBytes < f.spec.TotalBytes*2/3; rank++ {
 			removedBytes += f.spec.GetFile(f.spec.FileCount - 1 - rank).Size
 			require.NoError(f, os.Remove(filepath.Join(writer.Path, f.getLargePath(rank))))
@@ -288,7 +286,7 @@ func TestRunThatOutlivedItsDeviceServerCannotCommitAfterAReboot(t *testing.T) {
 			return err == nil && info.ModTime().After(killed)
 		})
 		f.simulateReboot()
-		_, err := f.executor.Client.Commit(f.Context(), mount.Path, client.CommitOptions{})
+		_, err := f.executor.Client.Commit(f.Context(), mount.Path, client.CommitOptions{AcceptTornFiles: true})
 		require.ErrorIs(f, err, client.ErrBaseReadFailed)
 	})
 }
@@ -306,9 +304,9 @@ func TestRebootKeepsChangesCommittable(t *testing.T) {
 
 		require.False(f, f.describe(mount).Complete)
 		f.requireExit(f.startReaders(mount), 0)
-		_, err := f.executor.Client.Commit(f.Context(), mount.Path, client.CommitOptions{})
+		_, err := f.executor.Client.Commit(f.Context(), mount.Path, client.CommitOptions{AcceptTornFiles: true})
 		require.NoError(f, err)
-		saved := f.Mount(f.Executors[0], workspace, client.MountOptions{})
+		saved := f.Mount(f.Executors[0], workspace, client.MountOptions{Complete: true})
 		f.requireExit(f.startReaders(saved), 0)
 	})
 }
@@ -333,11 +331,11 @@ func TestFullCacheRefusesMountsAndFailsNoRead(t *testing.T) {
 	forEachAttachmentWithConfig(t, onlyOnDemand, config, smallSpec, func(f *fixture) {
 		f.Create("other", f.source)
 		for _, name := range []string{workspace, "other", workspace} { // Each evicts the one before, of which nothing was read.
-			f.discardMount(f.Mount(f.executor, name, client.MountOptions{Lazy: true}))
+			f.discardMount(f.Mount(f.executor, name, f.onDemand))
 		}
 		mount := f.mountIncomplete()
 		testcluster.WaitUntil(f, "the evicted segments are freed", func() bool { return f.measureUnnamedBytes() <= cacheBytes })
-		_, err := f.executor.Client.Mount(f.Context(), "other", f.NewPath(), client.MountOptions{Lazy: true})
+		_, err := f.executor.Client.Mount(f.Context(), "other", f.NewPath(), f.onDemand)
 		require.ErrorIs(f, err, client.ErrNoSpace)
 		f.requireIntact(mount, f.startReaders(mount))
 	})

@@ -4,7 +4,6 @@ package ondemand
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,14 +22,21 @@ func TestMain(m *testing.M) {
 
 const workspace = "ws"
 
-// replacement changes one piece of the source.
-type replacement struct{ path, old, new string }
+// injection sets failpoints of an executor before it starts.
+type injection func(executor *testcluster.Node)
 
-var (
-	// withoutBackgroundDownloads keeps a mount incomplete for as long as a test needs.
-	withoutBackgroundDownloads = replacement{"internal/executor/fetch/ondemand.go", "err := o.completeView(ctx, own)", "<-ctx.Done(); err := ctx.Err()"}
-	withLoopDevices            = replacement{"internal/executor/snapshot/overlay/backend.go", "usesLoopDevices: options.ForceLoopDevices", "usesLoopDevices: true"}
-)
+// withoutBackgroundDownloads keeps a mount incomplete for as long as a test needs.
+func withoutBackgroundDownloads(executor *testcluster.Node) {
+	executor.BlockAt("fetch.before-completion")
+}
+
+func withLoopDevices(executor *testcluster.Node) {
+	executor.SetOverrides(map[string]int64{"overlay.loop-devices": 1})
+}
+
+func withoutLoopDevices(executor *testcluster.Node) {
+	executor.SetOverrides(map[string]int64{"overlay.switches-files": 0})
+}
 
 type fixture struct {
 	*testing.T
@@ -39,32 +45,39 @@ type fixture struct {
 	executor *testcluster.Node
 	spec     tree.Spec
 	source   string
+	// onDemand gives an incomplete mount.
+	onDemand client.MountOptions
 }
 
-// forEachAttachment runs test with virtual files that EROFS reads directly, and through loop devices.
-func forEachAttachment(t *testing.T, replacements []replacement, executorFlags []string, test func(*fixture)) {
+// forEachAttachment runs test with virtual files that EROFS reads directly, through loop devices as on old kernels,
+// and through wrappers with the default options.
+func forEachAttachment(t *testing.T, injections []injection, executorFlags []string, test func(*fixture)) {
 	config := testcluster.Config{ExecutorFlags: append([]string{"--no-peer-sharing"}, executorFlags...)}
-	forEachAttachmentWithConfig(t, replacements, config, tree.NewSpec(1, 300, 30_000_000), test)
+	forEachAttachmentWithConfig(t, injections, config, tree.NewSpec(1, 300, 30_000_000), test)
 }
 
-func forEachAttachmentWithConfig(t *testing.T, replacements []replacement, config testcluster.Config, spec tree.Spec, test func(*fixture)) {
+func forEachAttachmentWithConfig(t *testing.T, injections []injection, config testcluster.Config, spec tree.Spec, test func(*fixture)) {
 	testcluster.RequirePrivilege(t)
 	t.Parallel()
-	for name, replacements := range map[string][]replacement{"direct": replacements, "loop": append([]replacement{withLoopDevices}, replacements...)} {
+	for name, injections := range map[string][]injection{
+		"direct": append([]injection{withoutLoopDevices}, injections...), "loop": append([]injection{withLoopDevices}, injections...), "default": injections,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			files := map[string]string{}
-			for _, r := range replacements {
-				path := filepath.Join(testcluster.GetModuleRoot(t), r.path)
-				source, err := os.ReadFile(path)
-				require.NoError(t, err)
-				require.Contains(t, string(source), r.old)
-				files[path] = strings.Replace(string(source), r.old, r.new, 1)
+			if name == "default" {
+				requireStandbySupport(t)
 			}
 			config := config
-			config.Backend, config.Binary = testcluster.Overlay, testcluster.BuildPatchedBinary(t, files)
-			cluster := testcluster.Start(t, config)
+			config.Backend = testcluster.Overlay
+			cluster := testcluster.Init(t, config)
+			for _, executor := range cluster.Executors {
+				for _, inject := range injections {
+					inject(executor)
+				}
+			}
+			cluster.StartAll()
 			f := &fixture{T: t, Cluster: cluster, executor: cluster.Executors[1], spec: spec, source: cluster.NewPath()}
+			f.onDemand.Lazy = name != "default"
 			require.NoError(t, tree.Generate(f.source, f.spec))
 			cluster.Create(workspace, f.source)
 			test(f)
@@ -73,7 +86,7 @@ func forEachAttachmentWithConfig(t *testing.T, replacements []replacement, confi
 }
 
 func (f *fixture) mountIncomplete() client.Mount {
-	mount := f.Mount(f.executor, workspace, client.MountOptions{Lazy: true})
+	mount := f.Mount(f.executor, workspace, f.onDemand)
 	require.False(f, mount.Complete)
 	return mount
 }

@@ -16,11 +16,11 @@ func TestMissesOfForksAreResolvedInTheirOwnWorkspaces(t *testing.T) {
 	forEachAttachment(t, onlyOnDemand, nil, func(f *fixture) {
 		writer, expected := f.Executors[0], map[string]string{}
 		for _, name := range []string{"first", "second"} {
-			mount := f.Mount(writer, workspace, client.MountOptions{Lazy: true})
+			mount := f.Mount(writer, workspace, f.onDemand)
 			testcluster.RunTool(f, "sh", "-c", "head -c 9000000 /dev/urandom > "+filepath.Join(mount.Path, name))
 			_, err := writer.Client.Commit(f.Context(), mount.Path, client.CommitOptions{ToFork: name})
 			require.NoError(f, err)
-			expected[f.Mount(f.executor, name, client.MountOptions{Lazy: true}).Path] = mount.Path
+			expected[f.Mount(f.executor, name, f.onDemand).Path] = mount.Path
 		}
 		require.Less(f, f.executor.ReadMetric("snapws_fetch_bytes_total"), 2e6)
 		f.executor.Kill()

@@ -21,7 +21,7 @@ func TestRunThatWaitsForContentIsBusyAndNotLeftFrozen(t *testing.T) {
 		for _, version := range []int{2, 1} {
 			group, uncached := testcluster.NewCgroup(f, version), fmt.Sprint("version-", version)
 			f.Create(uncached, f.source)
-			mount := f.Mount(f.executor, uncached, client.MountOptions{Cgroup: group.Path, Lazy: true})
+			mount := f.Mount(f.executor, uncached, client.MountOptions{Cgroup: group.Path, Lazy: f.onDemand.Lazy})
 			f.forEachStorageNode((*testcluster.Node).Pause)
 			marker := f.NewPath()
 			reader := exec.Command("sh", "-c", `cmp "$0/$2" "$1/$2" && touch "$3"`, mount.Path, f.source, f.getLargePath(0), marker)
@@ -53,8 +53,8 @@ func isWaitingForRead(processID, directory string) bool {
 
 func TestLiveRebaseOfAnIncompleteMountFetchesWhatItChanges(t *testing.T) {
 	forEachAttachmentWithConfig(t, onlyOnDemand, newSmallConfig(), smallSpec, func(f *fixture) {
-		mount := f.Mount(f.executor, workspace, client.MountOptions{Cgroup: testcluster.NewCgroup(f, cgroup.AnyVersion).Path, Lazy: true})
-		other := f.Mount(f.Executors[0], workspace, client.MountOptions{})
+		mount := f.Mount(f.executor, workspace, client.MountOptions{Cgroup: testcluster.NewCgroup(f, cgroup.AnyVersion).Path, Lazy: f.onDemand.Lazy})
+		other := f.Mount(f.Executors[0], workspace, client.MountOptions{Complete: true})
 		script := `cd "$0" && head -c 5000000 /dev/urandom >new && echo end >>"$1" && touch "$2" && rm "$3"`
 		testcluster.RunTool(f, "sh", "-c", script, other.Path, f.getLargePath(0), f.getLargePath(1), f.getLargePath(2))
 		_, err := f.Executors[0].Client.Commit(f.Context(), other.Path, client.CommitOptions{})

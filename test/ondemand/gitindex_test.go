@@ -21,9 +21,9 @@ func (f *fixture) createRepository(name string) {
 }
 
 func TestGitIndexIsConvertedAtItsFirstRead(t *testing.T) {
-	forEachAttachment(t, []replacement{withoutBackgroundDownloads}, nil, func(f *fixture) {
+	forEachAttachment(t, []injection{withoutBackgroundDownloads}, nil, func(f *fixture) {
 		f.createRepository("git")
-		mounts := []client.Mount{f.Mount(f.executor, "git", client.MountOptions{Lazy: true}), f.Mount(f.executor, "git", client.MountOptions{Lazy: true})}
+		mounts := []client.Mount{f.Mount(f.executor, "git", f.onDemand), f.Mount(f.executor, "git", f.onDemand)}
 		require.Zero(f, f.executor.ReadMetric(conversionsMetric))
 		for _, mount := range mounts {
 			status, hashedPaths := f.RunGitStatus(f, mount.Path)
@@ -38,7 +38,7 @@ func TestGitIndexIsConvertedAtItsFirstRead(t *testing.T) {
 		require.NoError(f, os.WriteFile(filepath.Join(mounts[0].Path, path), []byte("work"), 0o644))
 		_, err := f.executor.Client.Commit(f.Context(), mounts[0].Path, client.CommitOptions{})
 		require.NoError(f, err)
-		status, hashedPaths := f.RunGitStatus(f, f.Mount(f.executor, "git", client.MountOptions{Lazy: true}).Path)
+		status, hashedPaths := f.RunGitStatus(f, f.Mount(f.executor, "git", f.onDemand).Path)
 		require.Equal(f, " M "+path+"\n", status)
 		require.Empty(f, hashedPaths)
 		require.Equal(f, 1.0, f.executor.ReadMetric(conversionsMetric))
@@ -46,9 +46,9 @@ func TestGitIndexIsConvertedAtItsFirstRead(t *testing.T) {
 }
 
 func TestUnreadGitIndexSurvivesRestart(t *testing.T) {
-	forEachAttachment(t, []replacement{withoutBackgroundDownloads}, nil, func(f *fixture) {
+	forEachAttachment(t, []injection{withoutBackgroundDownloads}, nil, func(f *fixture) {
 		f.createRepository("git")
-		mount := f.Mount(f.executor, "git", client.MountOptions{Lazy: true})
+		mount := f.Mount(f.executor, "git", f.onDemand)
 		f.executor.Restart()
 		status, _ := f.RunGitStatus(f, mount.Path)
 		require.Empty(f, status)
@@ -59,7 +59,7 @@ func TestUnreadGitIndexSurvivesRestart(t *testing.T) {
 // mountWithFailedIndexRead mounts the new workspace "git", and reads its index while the executor is paused.
 func (f *fixture) mountWithFailedIndexRead() client.Mount {
 	f.createRepository("git")
-	mount := f.Mount(f.executor, "git", client.MountOptions{Lazy: true})
+	mount := f.Mount(f.executor, "git", f.onDemand)
 	f.executor.Pause()
 	_, err := os.ReadFile(filepath.Join(mount.Path, ".git/index"))
 	f.executor.Resume()
@@ -68,7 +68,7 @@ func (f *fixture) mountWithFailedIndexRead() client.Mount {
 }
 
 func TestFailedReadOfGitIndexPreventsCommit(t *testing.T) {
-	forEachAttachment(t, []replacement{withoutBackgroundDownloads}, []string{"--read-timeout", "1s"}, func(f *fixture) {
+	forEachAttachment(t, []injection{withoutBackgroundDownloads}, []string{"--read-timeout", "1s"}, func(f *fixture) {
 		mount := f.mountWithFailedIndexRead()
 		require.ErrorIs(f, f.commitFile(mount, client.CommitOptions{}), client.ErrBaseReadFailed)
 	})

@@ -11,7 +11,7 @@ import (
 
 // The executor of a replaced container inherits segments that are open on another mount of the data directory, as under a bind mount.
 func TestSegmentsOfAnotherMountOfTheDataDirectoryStayUsable(t *testing.T) {
-	forEachAttachmentWithConfig(t, []replacement{withoutBackgroundDownloads}, newSmallConfig(), smallSpec, func(f *fixture) {
+	forEachAttachmentWithConfig(t, []injection{withoutBackgroundDownloads}, newSmallConfig(), smallSpec, func(f *fixture) {
 		first := f.mountIncomplete()
 		f.executor.Kill()
 		cacheDirectory := f.executor.DataDirectory + "/cache"
@@ -19,7 +19,7 @@ func TestSegmentsOfAnotherMountOfTheDataDirectoryStayUsable(t *testing.T) {
 		f.executor.Restart()
 		require.NoError(f, <-f.startComparison(first))
 		for range 2 {
-			require.NoError(f, <-f.startComparison(f.Mount(f.executor, workspace, client.MountOptions{})))
+			require.NoError(f, <-f.startComparison(f.Mount(f.executor, workspace, client.MountOptions{Complete: true})))
 			require.NoError(f, <-f.startComparison(first))
 			require.Empty(f, f.describe(first).Problem)
 			f.executor.Kill()

@@ -15,13 +15,13 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-var onlyOnDemand = []replacement{withoutBackgroundDownloads}
+var onlyOnDemand = []injection{withoutBackgroundDownloads}
 
 func TestMountCompletesAndThenNeedsNoNetwork(t *testing.T) {
 	forEachAttachment(t, nil, nil, func(f *fixture) {
-		mount := f.Mount(f.executor, workspace, client.MountOptions{Lazy: true})
+		mount := f.Mount(f.executor, workspace, f.onDemand)
 		testcluster.WaitUntil(f, "the mount is complete", func() bool { return f.describe(mount).Complete })
-		warm := f.Mount(f.executor, workspace, client.MountOptions{Lazy: true})
+		warm := f.Mount(f.executor, workspace, f.onDemand)
 		require.True(f, warm.Complete)
 		require.Zero(f, warm.MissingBytes)
 		f.forEachStorageNode((*testcluster.Node).Kill)

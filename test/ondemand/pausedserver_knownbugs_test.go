@@ -12,7 +12,7 @@ import (
 )
 
 func TestPausedDeviceServerBlocksAnExecutorRestart(t *testing.T) {
-	forEachAttachment(t, []replacement{withoutBackgroundDownloads}, nil, func(f *fixture) {
+	forEachAttachment(t, []injection{withoutBackgroundDownloads}, nil, func(f *fixture) {
 		mount := f.mountIncomplete()
 		serverID := f.executor.FindDeviceServer()
 		require.Positive(f, serverID)

@@ -21,7 +21,7 @@ var mountCount = flag.Int("mounts", 150, "incomplete mounts whose readers wait a
 // A copy-up that held the upper file system's rename lock while it waited would stop every mount on that file system.
 func TestWaitingRunsBlockNoOtherMount(t *testing.T) {
 	forEachAttachmentWithConfig(t, onlyOnDemand, newSmallConfig(), smallSpec, func(f *fixture) {
-		stalled, other, running := f.mountIncomplete(), f.Mount(f.Executors[0], workspace, client.MountOptions{}), f.Executors[0].Client
+		stalled, other, running := f.mountIncomplete(), f.Mount(f.Executors[0], workspace, client.MountOptions{Complete: true}), f.Executors[0].Client
 		getPath := func(rank int) string { return filepath.Join(stalled.Path, f.getLargePath(rank)) }
 		f.executor.Pause()
 		testcluster.RunTool(f, "chmod", "755", getPath(1), getPath(2), filepath.Dir(getPath(3)))
@@ -74,7 +74,7 @@ func TestManyMountsWithWaitingReaders(t *testing.T) {
 			paths[index] = f.NewPath()
 		}
 		forEachMount(func(path string) error {
-			_, err := f.executor.Client.Mount(f.Context(), workspace, path, client.MountOptions{Lazy: true})
+			_, err := f.executor.Client.Mount(f.Context(), workspace, path, f.onDemand)
 			return err
 		})
 		f.Storage[0].Pause()

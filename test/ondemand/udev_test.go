@@ -32,8 +32,8 @@ func isCoveredByUdevRules(t *testing.T, backingFile string) bool {
 
 func TestUdevRulesCoverEveryLoopDevice(t *testing.T) {
 	require.False(t, isCoveredByUdevRules(t, "/var/lib/machines/debian-12.image"))
-	forEachAttachment(t, []replacement{withoutBackgroundDownloads}, nil, func(f *fixture) {
-		f.Mount(f.Executors[0], workspace, client.MountOptions{})
+	forEachAttachment(t, []injection{withoutBackgroundDownloads}, nil, func(f *fixture) {
+		f.Mount(f.Executors[0], workspace, client.MountOptions{Complete: true})
 		f.mountIncomplete()
 		attributePaths, err := filepath.Glob("/sys/block/loop*/loop/backing_file")
 		require.NoError(f, err)

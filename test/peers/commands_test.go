@@ -134,7 +134,7 @@ func (t *commandTimer) timeCreate(source string) {
 func (t *commandTimer) timeMount(name, directory string) {
 	arguments := []string{"mount", "--complete", workspace, directory}
 	require.Equal(t.b, t.head.Generation, t.timeCommand(name, arguments, func(ctx context.Context, c *client.Client) (any, error) {
-		return c.Mount(ctx, workspace, directory, client.MountOptions{})
+		return c.Mount(ctx, workspace, directory, client.MountOptions{Complete: true})
 	}).Generation)
 }
 

@@ -111,10 +111,10 @@ func (r *shapeRun) measureWrites() {
 	// The fork has the times that the rebase gave to upstream's files, so its digest is not the head's.
 	shown, err := tree.Scan(r.second)
 	require.NoError(b, err)
-	saved := r.cluster.Mount(r.cluster.Executors[0], "saved", client.MountOptions{})
+	saved := r.cluster.Mount(r.cluster.Executors[0], "saved", client.MountOptions{Complete: true})
 	checkDirectory(b, shown, saved.Path)
 	require.NoError(b, r.cluster.Executors[0].Client.Unmount(b.Context(), saved.Path, client.UnmountOptions{}))
-	head := r.cluster.Mount(r.cluster.Executors[0], workspace, client.MountOptions{})
+	head := r.cluster.Mount(r.cluster.Executors[0], workspace, client.MountOptions{Complete: true})
 	expected, err := tree.Scan(head.Path)
 	require.NoError(b, err)
 	require.Empty(b, tree.FindDifferences(expected, shown, tree.Entry.HasSameContent))
@@ -251,7 +251,7 @@ func BenchmarkNeighbor(b *testing.B) {
 	cluster.Create("large", source)
 	small, large := &snapwsStore{b: b, cluster: cluster}, cluster.Executors[readerSite]
 	small.prepare(1)
-	mount := cluster.Mount(large, "large", client.MountOptions{}).Path
+	mount := cluster.Mount(large, "large", client.MountOptions{Complete: true}).Path
 	measure := func(name string, work func() error) {
 		syscall.Sync()
 		var latencies []float64

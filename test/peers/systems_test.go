@@ -75,7 +75,7 @@ func (s gitSystem) importTree(source string) error {
 }
 
 func (s gitSystem) checkOut(site int, directory string) error {
-	_, err := s.sites[site].Mount(s.ctx, workspace, directory, client.MountOptions{})
+	_, err := s.sites[site].Mount(s.ctx, workspace, directory, client.MountOptions{Complete: true})
 	return err
 }
 

@@ -63,7 +63,7 @@ func (s *snapwsStore) prepare(writerCount int) {
 	}
 	s.mounts, s.reader = make([]string, writerCount), ""
 	for writer := range s.mounts {
-		s.mounts[writer] = s.cluster.Mount(s.getExecutor(writer), workspace, client.MountOptions{}).Path
+		s.mounts[writer] = s.cluster.Mount(s.getExecutor(writer), workspace, client.MountOptions{Complete: true}).Path
 	}
 }
 
@@ -77,7 +77,7 @@ func (s *snapwsStore) appendLine(writer int, name, line string) (int, error) {
 
 func (s *snapwsStore) read(name string) string {
 	if s.reader == "" {
-		s.reader = s.cluster.Mount(s.getExecutor(0), workspace, client.MountOptions{}).Path
+		s.reader = s.cluster.Mount(s.getExecutor(0), workspace, client.MountOptions{Complete: true}).Path
 	}
 	return readFile(s.b, filepath.Join(s.reader, name))
 }
@@ -276,7 +276,7 @@ func measureContention(b *testing.B, s *snapwsStore) {
 	for repeat := range 2 * *repeatCount {
 		isContended := repeat%2 == 1
 		s.prepare(150)
-		mount := s.cluster.Mount(executor, workspace, client.MountOptions{})
+		mount := s.cluster.Mount(executor, workspace, client.MountOptions{Complete: true})
 		require.NoError(b, tree.Generate(filepath.Join(mount.Path, fmt.Sprint("bulk", repeat)), tree.NewSpec(*seed+uint64(repeat), 10_000, 20e6)))
 		contentionContext, endContention := context.WithCancel(ctx)
 		contentionErr := make(chan error, 1)

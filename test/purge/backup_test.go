@@ -81,7 +81,7 @@ func TestBackupOmitsThePurgedChunksOfALostPack(t *testing.T) {
 	f.stopSurvivor()
 	f.DeclareLost()
 	f.runPurge("purge", "ws", "--before=3")
-	f.waitForRemaining(nil, "purge", "ws", "--before=3")
+	f.waitForRemaining(afterLoss, "purge", "ws", "--before=3")
 	var name string
 	for range 2 { // The second backup no longer finds the whole pack.
 		name = replaceBackup()

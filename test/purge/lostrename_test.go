@@ -1,12 +1,10 @@
 package purge
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -31,16 +29,12 @@ func TestPurgeOfALostWorkspaceThatWasRenamed(t *testing.T) {
 
 	f.Create("renamed", "")
 	f.runPurge("delete", "renamed", "--purge")
-	f.waitForRemaining(nil, "delete", "renamed", "--purge")
+	f.waitForRemaining(afterLoss, "delete", "renamed", "--purge")
 	require.Empty(t, findMarkers(t, f.Executors[:1], marker))
-	expectedfailure.Run(t, "purge-misses-a-renamed-lost-workspace", `^the other executor has the content$`, func() error {
-		if len(findMarkers(t, f.Executors[1:], marker)) > 0 {
-			return errors.New("the other executor has the content")
-		}
-		return nil
-	})
-	f.Create("former", "")
-	f.runPurge("delete", "former", "--purge")
-	f.waitForRemaining(nil, "delete", "former", "--purge")
+	// The other executor knows only the former name, and may have the only copy.
+	requireFound(t, findMarkers(t, f.Executors[1:], marker)[marker], "/cache/")
+
+	f.finishRecovery()
+	f.waitForRemaining(nil, "delete", "renamed", "--purge")
 	require.Empty(t, findMarkers(t, f.Executors, marker))
 }

@@ -3,12 +3,12 @@ package purge
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -21,6 +21,22 @@ func (f *fixture) stopSurvivor() {
 	})
 	f.waitForReplicas()
 	f.Storage[0].Stop()
+}
+
+// afterLoss is what a purge lists until finishRecovery.
+var afterLoss = []string{"unknown_executors cluster confirm-executors", "lost_history cluster discard-lost"}
+
+func (f *fixture) runAsOperator(arguments ...string) string {
+	f.t.Helper()
+	output, exitCode := f.RunCLI(f.Executors[0], slices.Concat([]string{"cluster"}, arguments, []string{"--identity-dir", f.Storage[0].IdentityDirectory})...)
+	require.Zero(f.t, exitCode, output)
+	return output
+}
+
+// finishRecovery makes the declarations that purges wait for after a loss.
+func (f *fixture) finishRecovery() {
+	f.runAsOperator("confirm-executors", "executor-0", "executor-1")
+	f.runAsOperator("discard-lost")
 }
 
 func (f *fixture) getAppliedIndex() (index uint64) {
@@ -57,14 +73,14 @@ func TestPurgeAfterAnOverrideIgnoresTheErasedIndexOfTheLostLog(t *testing.T) {
 
 	before := fmt.Sprint("--before=", f.commitFiles(first, "ws", "", map[string]string{"secret": ""}))
 	f.runPurge("purge", "ws", before)
-	f.waitForRemaining([]string{"executor executor-1"}, "purge", "ws", before)
+	f.waitForRemaining(append([]string{"executor executor-1"}, afterLoss...), "purge", "ws", before)
 	f.extendLog(lostIndex)
 	f.runPurge("delete", "other", "--purge")
-	f.waitForRemaining([]string{"executor executor-1"}, "delete", "other", "--purge")
+	f.waitForRemaining(append([]string{"executor executor-1"}, afterLoss...), "delete", "other", "--purge")
 	requireFound(t, findMarkers(t, []*node{second}, marker)[marker], "segment")
 
 	second.Restart()
-	f.waitForRemaining(nil, "purge", "ws", before)
+	f.waitForRemaining(afterLoss, "purge", "ws", before)
 	require.Empty(t, findMarkers(t, []*node{f.Storage[0], first, second}, marker))
 }
 
@@ -94,20 +110,22 @@ func TestPurgeAfterAnOverrideErasesLostGenerations(t *testing.T) {
 	current := f.Mount(second, "ws", client.MountOptions{}) // It pins an older generation number than the cache's newest.
 	before := fmt.Sprint("--before=", head)
 	f.runPurge("purge", "ws", before)
-	f.waitForRemaining([]string{"executor executor-0", "executor executor-1"}, "purge", "ws", before)
+	f.waitForRemaining(append([]string{"executor executor-0", "executor executor-1"}, afterLoss...), "purge", "ws", before)
 	// An executor that has finished a later purge has begun this one.
 	f.Create("later", "")
 	f.runPurge("delete", "later", "--purge")
-	f.waitForRemaining(nil, "delete", "later", "--purge")
-	mounts, err := first.Client.ListMounts(t.Context())
-	require.NoError(t, err)
-	require.Contains(t, mounts[0].Problem, "expired")
+	f.waitForRemaining(afterLoss, "delete", "later", "--purge")
+	testcluster.WaitUntil(t, "the mount of the lost generation is fenced", func() bool {
+		mounts, err := first.Client.ListMounts(t.Context())
+		require.NoError(t, err)
+		return mounts[0].Problem == "history_lost"
+	})
 	f.unmount(second, current)
-	f.waitForRemaining([]string{"executor executor-0"}, "purge", "ws", before)
+	f.waitForRemaining(append([]string{"executor executor-0"}, afterLoss...), "purge", "ws", before)
 	require.Empty(t, findMarkers(t, []*node{second}, marker))
 
 	f.unmount(first, lost)
-	f.waitForRemaining(nil, "purge", "ws", before)
+	f.waitForRemaining(afterLoss, "purge", "ws", before)
 	require.Empty(t, findMarkers(t, []*node{f.Storage[0], first, second}, marker))
 	f.requireFiles(first, "ws", map[string]string{"kept": "kept"})
 	// After a loss, a cache may have the last copy of a file.
@@ -116,13 +134,13 @@ func TestPurgeAfterAnOverrideErasesLostGenerations(t *testing.T) {
 
 func TestExecutorErasesAPurgeBetweenTwoOverridesAtVersion2(t *testing.T) {
 	t.Parallel()
-	require.Empty(t, purgeBetweenTwoOverrides(t, testcluster.GetBinary(t)))
+	require.Empty(t, purgeBetweenTwoOverrides(t, testcluster.BuildCommit(t, format.IntermediateRelease)))
 }
 
 // purgeBetweenTwoOverrides purges while an executor that ran executorBinary is down, and restarts it with the current build.
 // It returns that executor's files that have the purged content once remaining is empty.
 func purgeBetweenTwoOverrides(t *testing.T, executorBinary string) []string {
-	cluster := testcluster.Init(t, testcluster.Config{StorageCount: 5})
+	cluster := testcluster.Init(t, testcluster.Config{StorageCount: 5, Binary: testcluster.BuildCommit(t, format.IntermediateRelease)})
 	cluster.Executors[1].Argv[0] = executorBinary
 	allNodes := cluster.Storage
 	survivor, oldNode := allNodes[0], allNodes[1]
@@ -154,9 +172,9 @@ func purgeBetweenTwoOverrides(t *testing.T, executorBinary string) []string {
 	f.waitForRemaining([]string{"executor executor-1"}, "delete", "ws", "--purge")
 	requireFound(t, findMarkers(t, []*node{second}, marker)[marker], "segment")
 
-	second.Argv[0] = f.Binary
-	second.Restart()
-	f.waitForRemaining(nil, "delete", "ws", "--purge")
+	f.UpgradeStopped()
+	f.runAsOperator("declare-origins", "--confirm")
+	f.waitForRemaining(afterLoss, "delete", "ws", "--purge")
 	require.Empty(t, findMarkers(t, []*node{survivor, first}, marker))
 	return findMarkers(t, []*node{second}, marker)[marker]
 }
@@ -193,21 +211,25 @@ func TestPurgeErasesALostWorkspaceOfTheSameName(t *testing.T) {
 	second.Stop()
 	f.DeclareLost()
 
-	testcluster.WaitUntil(t, "the error names the next step", func() bool {
-		output, _ := f.RunCLI(first, "delete", "mounted", "--purge", "--json")
-		return strings.Contains(output, "not_found") && strings.Contains(output, "create an empty workspace of that name")
-	})
 	for _, name := range names {
 		requireFound(t, findMarkers(t, f.Executors, markers[name])[markers[name]], "/cache/")
-		f.Create(name, "")
-		f.runPurge("delete", name, "--purge")
 	}
-	f.waitForRemaining([]string{"executor executor-1"}, "delete", "mounted", "--purge")
+	for _, name := range names {
+		if name != "mounted" {
+			f.Create(name, "")
+		}
+		require.Equal(t, name == "mounted", f.runPurge("delete", name, "--purge").UnknownName)
+	}
+	f.waitForRemaining(append([]string{"executor executor-1"}, afterLoss...), "delete", "mounted", "--purge")
 	second.Restart()
 	for _, name := range names {
-		f.waitForRemaining(nil, "delete", name, "--purge")
+		f.waitForRemaining(afterLoss, "delete", name, "--purge")
 		require.Empty(t, findMarkers(t, []*node{f.Storage[0], first, second}, markers[name]), name)
 	}
 	// After a loss, a cache may have the last copy of a file.
 	requireFound(t, findMarkers(t, []*node{second}, markers["unrelated"])[markers["unrelated"]], "segment")
+
+	f.finishRecovery()
+	f.waitForRemaining(nil, "delete", "fork", "--purge")
+	require.Empty(t, findMarkers(t, f.Executors, markers["unrelated"]))
 }

@@ -65,7 +65,7 @@ func (f *fixture) unmount(executor *node, mount client.Mount) {
 	require.NoError(f.t, executor.Client.Unmount(f.t.Context(), mount.Path, client.UnmountOptions{Discard: true}))
 }
 
-// writeFiles syncs each file, so that it reaches the mount's volume. It deletes those without content.
+// writeFiles syncs each file, so that it reaches the pool's file. It deletes those without content.
 func (f *fixture) writeFiles(directory string, files map[string]string) {
 	f.t.Helper()
 	for name, content := range files {
@@ -93,7 +93,7 @@ func (f *fixture) commitFiles(executor *node, workspace, message string, files m
 
 func (f *fixture) requireFiles(executor *node, workspace string, expected map[string]string) {
 	f.t.Helper()
-	mount := f.Mount(executor, workspace, client.MountOptions{})
+	mount := f.Mount(executor, workspace, client.MountOptions{Complete: true})
 	for name, content := range expected {
 		actual, err := os.ReadFile(filepath.Join(mount.Path, name))
 		require.NoError(f.t, err)
@@ -212,7 +212,7 @@ func TestPurgedContentIsInNoFileOfAnyNode(t *testing.T) {
 	head := f.commitFiles(first, "ws", "", map[string]string{"coded": "", "packed": "", "inline": ""})
 	before := fmt.Sprint("--before=", head)
 	f.Create("unrelated", "")
-	f.Mount(first, "unrelated", client.MountOptions{Lazy: true}) // It must not get a volume that had the secrets, and must delay nothing.
+	f.Mount(first, "unrelated", client.MountOptions{Lazy: true}) // It must not get a layer that had the secrets, and must delay nothing.
 	f.waitForReplicas()
 
 	// One storage node has its state in tables, and a copy of it set aside, as after corruption.
@@ -237,7 +237,7 @@ func TestPurgedContentIsInNoFileOfAnyNode(t *testing.T) {
 	require.EqualValues(t, head-1, f.runPurge("purge", "ws", before).PurgedGenerations)
 	_, err = second.Client.Mount(ctx, "ws", f.NewPath(), client.MountOptions{Generation: head - 1, Lazy: true})
 	require.ErrorIs(t, err, client.ErrNotFound)
-	_, err = f.api.Put(ctx, "ws", "file", strings.NewReader("content"), client.PutOptions{BaseGeneration: head - 1})
+	_, err = f.api.Put(ctx, "ws", "file", strings.NewReader("content"), testcluster.GetPutOptions(t, f.api, "ws", head-1))
 	require.ErrorIs(t, err, client.ErrBaseExpired)
 	for _, arguments := range [][]string{{"cat", "ws", "inline", "--generation=4"}, {"diff", "ws", "4", "5", "--patch"}, {"restore", "ws", "4"}} {
 		output, _ := f.RunCLI(first, append(arguments, "--json")...)
@@ -274,7 +274,8 @@ func TestForksAndMountsAreNamedUntilTheyReleaseTheContent(t *testing.T) {
 	require.EqualValues(t, 3, f.runPurge("delete", "template", "--purge").PurgedGenerations)
 	_, err = f.api.Undelete(ctx, "template")
 	require.ErrorIs(t, err, client.ErrNotFound)
-	f.waitForRemaining([]string{"fork early", "fork late", "executor executor-0"}, "delete", "template", "--purge")
+	// The caches may keep the generations of those forks.
+	f.waitForRemaining([]string{"fork early", "fork late"}, "delete", "template", "--purge")
 	f.requireFiles(second, "early", map[string]string{"secret": content})
 
 	testcluster.WaitUntil(t, "the fork has no pin", func() bool {

@@ -1,7 +1,6 @@
 package purge
 
 import (
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,16 +24,8 @@ func TestWhatTheReleaseWroteIsMeteredAndLeavesNodesAndBackups(t *testing.T) {
 	require.NoError(t, err)
 	f.requireFiles(second, "fork", kept)
 
-	currentBinary := filepath.Join(f.Directory, "snapws-current")
-	testcluster.RunTool(t, "install", "-m", "755", testcluster.GetBinary(t), currentBinary)
-	f.Binary = currentBinary
-	for _, n := range f.ListNodes() {
-		if n != second {
-			n.Stop()
-			n.Argv[0] = currentBinary
-		}
-	}
-	f.StartAll()
+	f.UpgradeStopped()
+	second.Stop()
 	var usages []client.Usage
 	testcluster.WaitUntil(t, "format version 2 is active", func() bool { usages, err = f.api.ListUsage(ctx, ""); return err == nil })
 	require.Len(t, usages, 2)
@@ -50,9 +41,13 @@ func TestWhatTheReleaseWroteIsMeteredAndLeavesNodesAndBackups(t *testing.T) {
 	require.Len(t, findMarkers(t, f.ListNodes(), packed, inline), 2)
 
 	require.EqualValues(t, 2, f.runPurge("purge", "ws", "--before=3").PurgedGenerations)
+	f.waitForRemaining([]string{"unknown_origin fork", "unknown_origin ws", "executor " + second.Name}, "purge", "ws", "--before=3")
+	require.JSONEq(t, `{"confirmed": false, "workspace_count": 2, "origins": [{"workspace": "fork", "source": "ws", "generation": 3}, {"workspace": "ws"}]}`,
+		f.runAsOperator("declare-origins", "--json"))
+	require.Contains(t, f.runAsOperator("declare-origins", "--fork=fork=ws@2"), "fork of ws at generation 2")
+	require.NotContains(t, f.runAsOperator("declare-origins", "--import=fork"), "fork of")
+	f.runAsOperator("declare-origins", "--confirm")
 	f.waitForRemaining([]string{"executor " + second.Name}, "purge", "ws", "--before=3")
-	second.Stop()
-	second.Argv[0] = currentBinary
 	f.StartAll()
 	f.waitForRemaining(nil, "purge", "ws", "--before=3")
 	require.Empty(t, findMarkers(t, f.ListNodes(), packed, inline))

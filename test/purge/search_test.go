@@ -73,7 +73,7 @@ func findMarkers(t *testing.T, nodes []*testcluster.Node, markers ...string) map
 	return s.paths
 }
 
-// readDataExtents skips the holes, of which a volume's image has gigabytes.
+// readDataExtents skips the holes, of which a pool's image has gigabytes.
 func readDataExtents(file *os.File) (data []byte) {
 	for end := int64(0); ; {
 		start, err := file.Seek(end, unix.SEEK_DATA)

@@ -13,7 +13,7 @@ import (
 )
 
 // requireForkIsListed saves mount as a fork, which the purge of "ws" must list until the fork is purged too.
-func (f *fixture) requireForkIsListed(mount client.Mount) {
+func (f *fixture) requireForkIsListed(mount client.Mount, expectedRemaining ...string) {
 	_, err := f.api.Commit(f.t.Context(), mount.Path, client.CommitOptions{ToFork: "holder"})
 	require.NoError(f.t, err)
 	f.unmount(f.Executors[0], mount)
@@ -23,7 +23,7 @@ func (f *fixture) requireForkIsListed(mount client.Mount) {
 	}
 	require.Contains(f.t, names, "holder")
 	f.runPurge("delete", "holder", "--purge")
-	f.waitForRemaining(nil, "delete", "ws", "--purge")
+	f.waitForRemaining(expectedRemaining, "delete", "ws", "--purge")
 }
 
 func TestPurgeListsACommitToForkFromAnEmptyBase(t *testing.T) {
@@ -47,7 +47,7 @@ func TestPurgeListsACommitToForkFromAMissingBase(t *testing.T) {
 	f.commitFiles(f.Executors[0], "ws", "", map[string]string{"other": "1"})
 	mount := f.Mount(f.Executors[0], "ws", client.MountOptions{})
 	f.DeclareLost()
-	f.requireForkIsListed(mount)
+	f.requireForkIsListed(mount, afterLoss...)
 }
 
 func TestPurgeOfACommitToForkErasesItsUploadsToTheSource(t *testing.T) {

@@ -51,8 +51,11 @@ func TestUsageListsEveryWorkspace(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(output), &result))
 		require.Len(t, result.Workspaces, *workspaceCount)
 		for index, usage := range result.Workspaces {
-			require.Equal(t,
-				client.Usage{Workspace: fmt.Sprintf("team/workspace-%06d", index), EntryCount: 1, LogicalBytes: 13000, StoredBytes: usage.StoredBytes}, usage)
+			require.Equal(t, client.Usage{
+				Workspace: fmt.Sprintf("team/workspace-%06d", index), EntryCount: 1, LogicalBytes: 13000,
+				StoredBytes: usage.StoredBytes, MetadataBytes: usage.MetadataBytes,
+			}, usage)
+			require.InDelta(t, 500, usage.MetadataBytes, 499)
 			require.InDelta(t, 500, usage.StoredBytes, 499)
 		}
 	}
@@ -101,11 +104,13 @@ func TestConcurrentCommitsCannotPassMaxBytes(t *testing.T) {
 	require.Greater(t, f.getUsage("ws").StoredBytes, full.StoredBytes)
 	_, err := f.api.Restore(ctx, "ws", shrunk-1, client.RestoreOptions{})
 	require.ErrorIs(t, err, client.ErrLimitExceeded)
-	_, err = f.api.Put(ctx, "ws", "small", strings.NewReader("larger"), client.PutOptions{BaseGeneration: shrunk})
+	_, err = f.api.Put(ctx, "ws", "small", strings.NewReader("larger"), testcluster.GetPutOptions(t, f.api, "ws", shrunk))
 	require.ErrorIs(t, err, client.ErrLimitExceeded)
 	_, err = f.api.Fork(ctx, "ws", "fork", client.ForkOptions{Generation: shrunk - 1})
 	require.NoError(t, err)
-	require.Equal(t, client.Usage{Workspace: "fork", EntryCount: fittingCount, LogicalBytes: full.LogicalBytes}, f.getUsage("fork"))
+	forked := f.getUsage("fork")
+	require.Positive(t, forked.MetadataBytes, "the record of its first generation")
+	require.Equal(t, client.Usage{Workspace: "fork", EntryCount: fittingCount, LogicalBytes: full.LogicalBytes, MetadataBytes: forked.MetadataBytes}, forked)
 
 	setMaxBytes(0)
 	refused := mounts[refusedIndex]

@@ -13,25 +13,30 @@ import (
 func (r *Runner) RunSchedule(seed uint64, nodeCount int) error {
 	return r.run(seed, nodeCount, func(s *simulation) {
 		s.drawEnvironment()
-		injector := newInjector(s)
-		for _, n := range s.nodes {
-			n.saveBackup()
-			n.boot()
-		}
-		s.createWorkspace()
-		s.startClients(3)
-		meanGap := drawElement(s, 60*time.Millisecond, 120*time.Millisecond, 300*time.Millisecond)
-		for end := drawElement(s, 12*meanGap, 25*meanGap); s.now < end; {
-			s.runFor(s.drawDuration(2 * meanGap))
-			drawElement(s, injector.faults...)()
-		}
-		injector.endFaults()
-		s.checkConvergence()
-		if s.drawChance(0.2) {
-			s.checkMinorityOutage()
-		}
-		s.Statistics["schedules"]++
+		newInjector(s).runFaults(60*time.Millisecond, 120*time.Millisecond, 300*time.Millisecond)
 	})
+}
+
+// runFaults injects faults at intervals whose mean is one of meanGaps, ends them, and requires convergence.
+func (i *injector) runFaults(meanGaps ...time.Duration) {
+	s := i.simulation
+	for _, n := range s.nodes {
+		n.saveBackup()
+		n.boot()
+	}
+	s.createWorkspace()
+	s.startClients(3)
+	meanGap := drawElement(s, meanGaps...)
+	for end := drawElement(s, 12*meanGap, 25*meanGap); s.now < end; {
+		s.runFor(s.drawDuration(2 * meanGap))
+		drawElement(s, i.faults...)()
+	}
+	i.endFaults()
+	s.checkConvergence()
+	if s.drawChance(0.2) {
+		s.checkMinorityOutage()
+	}
+	s.Statistics["schedules"]++
 }
 
 func (s *simulation) drawEnvironment() {
@@ -153,6 +158,9 @@ func (i *injector) rollBackDisk() {
 }
 
 func (i *injector) loseData(name string, n *node, old backup) {
+	if old.disk.log != nil && !i.allowsStaleDisk(n) {
+		return
+	}
 	identity, hadLostData := n.identity, n.hasLostData
 	n.identity, n.hasLostData = old.identity, true
 	isAllowed := i.isWithinFaultModel(nil)

@@ -36,7 +36,7 @@ func (h *history) getConfiguration() *pb.Configuration {
 // checkStatus requires that no term has two leaders, not even two boots of one node.
 func (p *process) checkStatus() {
 	if p.status.IsRecovered {
-		p.hasLostData = false
+		p.hasLostData, p.hasStaleDisk = false, false
 	}
 	if !p.status.IsLeader {
 		return
@@ -70,8 +70,14 @@ func (p *process) checkApplied(entry *raftpb.Entry, result replica.Result) {
 func (s *simulation) checkConfiguration(configuration *pb.Configuration) {
 	h := &s.history
 	if replica.ComparePositions(configuration.GetPosition(), h.getConfiguration().GetPosition()) != 0 {
+		name := "membership changes"
+		if before := h.getConfiguration(); configuration.GetDemotedId() != 0 && before.GetDemotedId() == 0 {
+			name = "demotions"
+		} else if configuration.GetDemotedId() != before.GetDemotedId() && len(configuration.GetRemovedIds()) == len(before.GetRemovedIds()) {
+			name = "reinstatements"
+		}
 		h.configurations = append(h.configurations, configuration)
-		s.record("membership changes", "configuration", configuration)
+		s.record(name, "configuration", configuration)
 	}
 	for _, member := range configuration.GetMembership().GetMembers() {
 		id := member.GetId()
@@ -124,6 +130,10 @@ func (s *simulation) checkConvergence() {
 		})
 	}
 	waitForAll("every member has recovered", func(p *process) bool { return p.status.IsRecovered })
+	s.waitUntil("no running member is demoted", func() bool {
+		id := s.history.getConfiguration().GetDemotedId()
+		return id == 0 || s.nodes[id-1].process == nil
+	})
 	isCommitted := false
 	s.startRun(func() { isCommitted = true })
 	s.waitUntil("a run has its result", func() bool { return isCommitted })

@@ -20,6 +20,9 @@ type network struct {
 
 func (s *simulation) sendMessage(message replica.Message) {
 	network := &s.network
+	if len(message.Control.GetPoll().GetOmittedIds()) > 0 {
+		s.Statistics["partial polls"]++
+	}
 	if network.isCut[message.From][message.To] || network.filter != nil && !network.filter(message) || s.drawChance(network.lossRate) {
 		return
 	}

@@ -12,6 +12,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
@@ -64,10 +67,12 @@ type node struct {
 	backups  []backup
 	bootIDs  []uint64
 	// hasLostData is set from the loss of durable data until the node reports that it has recovered.
-	hasLostData    bool
-	isClockStopped bool
-	slowDiskUntil  time.Duration
-	isDiskHung     bool // nothing completes before slowDiskUntil
+	hasLostData       bool
+	hasStaleDisk      bool // hasLostData is set, and the last loss left a log
+	isClockStopped    bool
+	slowDiskUntil     time.Duration
+	applyBlockedUntil time.Duration
+	isDiskHung        bool // nothing completes before slowDiskUntil
 }
 
 // process is one boot of a node. It does what the real driver does with the core's output.
@@ -107,15 +112,18 @@ func (n *node) boot() {
 	if n.disk.entries == nil {
 		n.disk.entries = map[uint64]*raftpb.Entry{}
 	}
-	p := &process{node: n, machine: state.NewMachine(), proposals: map[uint64]proposal{}}
+	p := &process{node: n, machine: currentMachine{state.NewMachine()}, proposals: map[uint64]proposal{}}
 	p.loadState(n.disk.state)
 	bootID := n.random.Uint64() | 1
 	var err error
 	p.core, err = replica.New(replica.Options{
 		ID: n.id, BootID: bootID, Random: rand.New(rand.NewPCG(bootID, 0)), Logger: n.newLogger().With("node_id", n.id),
-		Limits: n.limits, Disk: &n.disk, Log: n.disk.log, Applied: p.applied, Known: n.identity,
+		Limits: n.limits, Disk: &n.disk, Log: n.disk.log, Applied: p.applied, Known: n.identity, MaxStaleDisks: n.maxStaleDisks,
 	})
 	n.checkError(err)
+	if n.demotionTicks > 0 {
+		p.core.EnableDemotion(n.demotionTicks)
+	}
 	n.process, n.bootIDs = p, append(n.bootIDs, bootID)
 	period := replica.TickInterval*9/10 + n.drawDuration(replica.TickInterval/5) // clocks drift
 	var tick func()
@@ -146,6 +154,7 @@ func (n *node) saveBackup() { n.backups = append(n.backups, backup{n.disk.clone(
 func (n *node) restoreBackup(old backup) {
 	n.crash()
 	n.disk, n.identity, n.hasLostData = old.disk.clone(), old.identity, true
+	n.hasStaleDisk = old.disk.log != nil
 }
 
 // run runs action unless the process has ended, as soon as it is not paused.
@@ -187,7 +196,7 @@ func (p *process) dispatchOutput() {
 	p.committed = append(p.committed, output.Committed...)
 	if !p.isApplying && len(p.committed) > 0 {
 		p.isApplying = true
-		p.runAfter(p.drawDuration(p.applyLatency), p.applyCommitted)
+		p.runAfter(max(p.drawDuration(p.applyLatency), p.applyBlockedUntil-p.now), p.applyCommitted)
 	}
 	if output.DiscardSnapshot {
 		p.disk.download = stateImage{}
@@ -308,3 +317,25 @@ func (p *process) downloadSnapshot(source *node) {
 		})
 	})
 }
+
+// currentMachine activates the newest format version with the first command, as a leader does before it.
+type currentMachine struct{ *state.Machine }
+
+func (m currentMachine) Apply(batch *pebble.Batch, index uint64, membership *pb.Membership, command []byte) (any, error) {
+	if m.HasOldState() {
+		raise := &pb.RaiseFormatVersion{Version: format.NewestStateVersion, DigestKey: new(manifest.DigestKey)[:]}
+		encoded, err := proto.Marshal(&pb.Command{
+			RequestId: make([]byte, id.Size), Session: "leader", Operation: &pb.Command_RaiseFormatVersion{RaiseFormatVersion: raise},
+		})
+		if err == nil {
+			_, err = m.Machine.Apply(batch, index, nil, encoded)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return m.Machine.Apply(batch, index, membership, command)
+}
+
+// FenceHoldings keeps the mounts valid, because the model checks that an override loses no commit of a survivor.
+func (currentMachine) FenceHoldings(*pebble.Batch, uint64, uint64) error { return nil }

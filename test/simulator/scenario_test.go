@@ -21,9 +21,15 @@ const (
 // runScript starts five nodes under leader A, runs script, removes every fault and requires
 // convergence. The simulation's own checks apply throughout.
 func runScript(t *testing.T, script func(s *simulation, a, b, c, d, e *node)) {
+	runConfiguredScript(t, func(*simulation) {}, script)
+}
+
+// runConfiguredScript is runScript, and calls configure before the first boot.
+func runConfiguredScript(t *testing.T, configure func(*simulation), script func(s *simulation, a, b, c, d, e *node)) {
 	runner := newTestRunner(t)
 	for seed := range uint64(10) {
 		require.NoError(t, runner.run(seed, 5, func(s *simulation) {
+			configure(s)
 			s.startCluster()
 			script(s, s.nodes[0], s.nodes[1], s.nodes[2], s.nodes[3], s.nodes[4])
 			s.healPartition()

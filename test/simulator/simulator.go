@@ -61,6 +61,9 @@ type simulation struct {
 	diskLatency, applyLatency time.Duration
 	limits                    replica.Limits
 	checkpointEntryCount      int
+	// These apply from a node's next boot. demotionTicks 0 disables demotions.
+	demotionTicks uint64
+	maxStaleDisks *uint32
 
 	history  history
 	workload workload

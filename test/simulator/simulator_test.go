@@ -33,6 +33,18 @@ func newTestRunner(t *testing.T) *Runner {
 }
 
 func TestRandomSchedules(t *testing.T) {
+	runSchedules(t, (*Runner).RunSchedule,
+		"commits", "conflicts", "repeated requests", "reads", "snapshots", "membership changes", "handovers",
+		"wiped disks", "rolled-back disks", "whole-cluster crashes", "minority outages")
+}
+
+func TestDeadNodeSchedules(t *testing.T) {
+	runSchedules(t, (*Runner).RunDeadNodeSchedule,
+		"commits", "demotions", "reinstatements", "partial polls", "wiped disks", "rolled-back disks", "one-way partitions", "membership changes")
+}
+
+// runSchedules requires that 100 or more schedules exercise each of expectedNames.
+func runSchedules(t *testing.T, runSchedule func(*Runner, uint64, int) error, expectedNames ...string) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // the live heap is tiny
 	for _, nodeCount := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
@@ -44,7 +56,7 @@ func TestRandomSchedules(t *testing.T) {
 				runner := newTestRunner(t)
 				group.Go(func() error {
 					for number := startedCount.Add(1); number <= int64(*scheduleCount) && ctx.Err() == nil; number = startedCount.Add(1) {
-						if err := runner.RunSchedule(*firstSeed+uint64(number-1), nodeCount); err != nil {
+						if err := runSchedule(runner, *firstSeed+uint64(number-1), nodeCount); err != nil {
 							return err
 						}
 					}
@@ -61,10 +73,7 @@ func TestRandomSchedules(t *testing.T) {
 			if *scheduleCount < 100 {
 				return
 			}
-			for _, name := range []string{
-				"commits", "conflicts", "repeated requests", "reads", "snapshots", "membership changes", "handovers",
-				"wiped disks", "rolled-back disks", "whole-cluster crashes", "minority outages",
-			} {
+			for _, name := range expectedNames {
 				require.Positive(t, total[name], "no schedule had %s", name)
 			}
 		})
@@ -78,6 +87,7 @@ func TestOtherClusterSizes(t *testing.T) {
 			runner := newTestRunner(t)
 			for number := range uint64(*scheduleCount / 10) {
 				require.NoError(t, runner.RunSchedule(*firstSeed+number, nodeCount))
+				require.NoError(t, runner.RunDeadNodeSchedule(*firstSeed+number, nodeCount))
 			}
 		})
 	}

@@ -2,10 +2,8 @@ package testcluster
 
 import (
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +14,9 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/test/releasebuild"
 )
 
 // GetModuleRoot returns the directory of go.mod.
@@ -41,11 +42,12 @@ var findModuleRoot = sync.OnceValues(func() (string, error) {
 	return root, nil
 })
 
-var buildOnce = sync.OnceValues(func() (string, error) { return build(nil) })
+var buildOnce = sync.OnceValues(buildBinary)
 
 // GetBinary returns the snapws executable: $SNAPWS_TEST_BINARY, or else one built from this checkout.
 func GetBinary(t testing.TB) string {
 	t.Helper()
+	RequireIntegration(t)
 	if path := os.Getenv("SNAPWS_TEST_BINARY"); path != "" {
 		return path
 	}
@@ -54,32 +56,21 @@ func GetBinary(t testing.TB) string {
 	return path
 }
 
-// BuildPatchedBinary builds snapws as if each absolute path in files had the given content.
-func BuildPatchedBinary(t testing.TB, files map[string]string) string {
-	t.Helper()
-	path, err := build(files)
-	require.NoError(t, err)
-	return path
-}
-
-// build keeps one executable per checkout and variant, which test packages share and go build brings up to date.
-func build(files map[string]string) (string, error) {
+// buildBinary keeps one executable per checkout and variant, which test packages share and go build brings up to date.
+func buildBinary() (string, error) {
 	root, err := findModuleRoot()
 	if err != nil {
 		return "", err
 	}
-	key := sha256.Sum256(fmt.Append(nil, root, IsRaceEnabled, files))
+	key := sha256.Sum256(fmt.Append(nil, root, IsRaceEnabled))
 	directory, lock, err := lockCacheDirectory(fmt.Sprintf("%x", key[:8]))
 	if err != nil {
 		return "", err
 	}
 	defer lock.Close()
-	overlay, err := writeOverlay(directory, files)
-	if err != nil {
-		return "", err
-	}
 	path := filepath.Join(directory, "snapws")
-	command := exec.Command("go", "build", "-buildvcs=false", "-race="+strconv.FormatBool(IsRaceEnabled), "-overlay", overlay, "-o", path, "./cmd/snapws")
+	command := exec.Command("go", "build", "-buildvcs=false", "-tags=failpoints", "-race="+strconv.FormatBool(IsRaceEnabled),
+		"-o", path, "./cmd/snapws")
 	command.Dir = root
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
@@ -87,57 +78,30 @@ func build(files map[string]string) (string, error) {
 	return path, nil
 }
 
-// BuildCommit returns the executable of a commit of this repository, which it builds once for each machine.
+// BuildCommit returns the executable of a commit of this repository.
 func BuildCommit(t testing.TB, commit string) string {
 	t.Helper()
-	directory, lock, err := lockCacheDirectory(commit)
-	require.NoError(t, err)
-	defer lock.Close()
-	path := filepath.Join(directory, "snapws")
-	if _, err := os.Stat(path); err != nil {
-		source, archive := t.TempDir(), filepath.Join(t.TempDir(), "source.tar")
-		RunTool(t, "git", "-C", GetModuleRoot(t), "archive", "--output", archive, commit)
-		RunTool(t, "tar", "-C", source, "-xf", archive)
-		RunTool(t, "go", "-C", source, "build", "-buildvcs=false", "-o", path+".tmp", "./cmd/snapws")
-		require.NoError(t, os.Rename(path+".tmp", path))
-	}
-	return path
+	RequireIntegration(t)
+	return releasebuild.BuildCommand(t, commit)
 }
 
+// lockCacheDirectory uses the file system of the clusters, so that each can link the executable.
 func lockCacheDirectory(name string) (directory string, lock *flock.Flock, err error) {
-	cache, err := os.UserCacheDir()
-	if err != nil {
-		return "", nil, err
-	}
-	directory = filepath.Join(cache, "snapws-test", name)
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	directory = filepath.Join(os.TempDir(), fmt.Sprint("snapws-binaries-uid", os.Getuid()), name)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return "", nil, err
 	}
 	lock = flock.New(filepath.Join(directory, "lock"))
 	return directory, lock, lock.Lock()
 }
 
-func writeOverlay(directory string, files map[string]string) (string, error) {
-	replacements := maps.Clone(files)
-	for path, content := range files {
-		replacements[path] = filepath.Join(directory, fmt.Sprintf("%x.go", sha256.Sum256([]byte(path))))
-		if err := os.WriteFile(replacements[path], []byte(content), 0o644); err != nil {
-			return "", err
-		}
-	}
-	data, err := json.Marshal(map[string]any{"Replace": replacements})
-	if err != nil {
-		return "", err
-	}
-	path := filepath.Join(directory, "overlay.json")
-	return path, os.WriteFile(path, data, 0o644)
-}
-
-// installBinary gives a cluster its own copy, which other users can run and a later build does not replace.
-// A child process writes it: a descriptor of this one could leak into a concurrent fork and cause ETXTBSY.
+// installBinary gives a cluster its own link to source, which other users can run and a later build does not replace.
+// Across file systems a child process copies it: a descriptor of this one could leak into a concurrent fork and cause ETXTBSY.
 func installBinary(t testing.TB, source, target string) {
 	t.Helper()
-	RunTool(t, "install", "-m", "755", source, target)
+	if unix.Linkat(unix.AT_FDCWD, source, unix.AT_FDCWD, target, unix.AT_SYMLINK_FOLLOW) != nil {
+		RunTool(t, "install", "-m", "755", source, target)
+	}
 }
 
 // RunTool runs a program that must succeed, and returns its output.

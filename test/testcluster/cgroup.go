@@ -22,6 +22,7 @@ type Cgroup struct {
 // NewCgroup creates a cgroup of version 1 or 2, or with 0 of either, and skips the test if this process cannot.
 func NewCgroup(t testing.TB, version int) *Cgroup {
 	t.Helper()
+	RequireIntegration(t)
 	child, err := cgroup.CreateChild(version)
 	if err != nil {
 		t.Skipf("this test needs a cgroup: %v", err)

@@ -1,4 +1,5 @@
-// Package testcluster runs a cluster of real processes for one test.
+// Package testcluster runs a cluster for a test. With -tags integration each node is a process. Without it, the nodes
+// are goroutines in a package whose TestMain is scenario.RunTests, and the cluster tests of other packages skip.
 //
 // When the test ends it stops the nodes, removes their mounts and files, and fails the test
 // if a node panicked, reported a data race or exited unasked. A failed test prints the end of
@@ -30,10 +31,15 @@ import (
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/dev/devcluster"
+	"github.com/quillfern/snapws/internal/executor/runguard"
+	"github.com/quillfern/snapws/test/integration"
 )
 
 // WaitTimeout bounds each wait for something that must happen. It detects a stall, and is no speed target.
 const WaitTimeout = 2 * time.Minute
+
+// BinaryName is the base name of Cluster.Binary.
+const BinaryName = "snapws"
 
 // The snapshot backends.
 const (
@@ -46,12 +52,16 @@ type Config struct {
 	// BackupLocation and BackupName select a backup to start from.
 	BackupLocation, BackupName string
 	// The defaults are 3 storage nodes and 2 executors.
-	StorageCount, ExecutorCount int
+	StorageCount, ExecutorCount, GatewayCount int
+	// CellCount defaults to 1. Each cell has StorageCount nodes.
+	CellCount int
 	// Backend is Overlay, Copy, or "" for the executor's choice. Without privilege, Overlay skips the test.
-	Backend                     string
-	StorageFlags, ExecutorFlags []string
+	Backend                                   string
+	StorageFlags, ExecutorFlags, GatewayFlags []string
 	// Binary defaults to GetBinary.
 	Binary string
+	// Overrides replaces the results of failpoint.Override in every node.
+	Overrides map[string]int64
 }
 
 // Cluster is a test's cluster.
@@ -62,19 +72,20 @@ type Cluster struct {
 	Dev       *devcluster.Cluster
 	Storage   []*Node
 	Executors []*Node
+	Gateways  []*Node
 	t         testing.TB
-	pathCount atomic.Int64
+	// workDirectory holds the results of NewPath.
+	workDirectory string
+	pathCount     *atomic.Int64
 }
 
-// RequirePrivilege skips the test unless it can mount file systems. With SNAPWS_REQUIRE_OVERLAY=1 it fails instead.
+// RequirePrivilege is RequireIntegration for a test that also mounts file systems.
 func RequirePrivilege(t testing.TB) {
 	t.Helper()
-	if HasPrivilege() {
-		return
+	RequireIntegration(t)
+	if !HasPrivilege() {
+		integration.SkipUnlessRequired(t, "this test needs CAP_SYS_ADMIN and a kernel with overlayfs and EROFS")
 	}
-	const reason = "this test needs CAP_SYS_ADMIN and a kernel with overlayfs and EROFS"
-	require.NotEqual(t, "1", os.Getenv("SNAPWS_REQUIRE_OVERLAY"), reason)
-	t.Skip(reason)
 }
 
 // HasPrivilege reports whether this process can mount overlayfs and EROFS.
@@ -89,11 +100,12 @@ func HasPrivilege() bool {
 	return true
 }
 
-// RunOnEachBackend runs test as a subtest for Overlay and for Copy.
+// RunOnEachBackend runs test as a subtest for Copy and, with -tags integration, for Overlay.
 func RunOnEachBackend(t *testing.T, test func(t *testing.T, backend string)) {
-	for _, backend := range []string{Overlay, Copy} {
-		t.Run(backend, func(t *testing.T) { test(t, backend) })
+	if IsIntegration {
+		t.Run(Overlay, func(t *testing.T) { test(t, Overlay) })
 	}
+	t.Run(Copy, func(t *testing.T) { test(t, Copy) })
 }
 
 // Start returns a cluster whose nodes are all ready.
@@ -104,56 +116,84 @@ func Start(t testing.TB, config Config) *Cluster {
 	return c
 }
 
-// Init creates a cluster without starting it.
-func Init(t testing.TB, config Config) *Cluster {
+// resolveConfig sets the defaults of config, and skips the test if this build or user cannot run such a cluster.
+func resolveConfig(t testing.TB, config Config) Config {
 	t.Helper()
 	if config.Backend == Overlay {
 		RequirePrivilege(t)
 	}
-	if config.Binary == "" {
+	if runNode == nil || config.Binary != "" || config.Overrides != nil {
+		RequireIntegration(t)
+	}
+	if runNode != nil {
+		config.Backend = Copy
+	} else if config.Binary == "" {
 		config.Binary = GetBinary(t)
 	}
+	return config
+}
+
+// Init creates a cluster without starting it.
+func Init(t testing.TB, config Config) *Cluster {
+	t.Helper()
+	config = resolveConfig(t, config)
 	directory, err := os.MkdirTemp("", "snapws-test")
 	require.NoError(t, err)
 	directory, err = filepath.EvalSymlinks(directory)
 	require.NoError(t, err)
-	c := &Cluster{Directory: directory, Binary: filepath.Join(directory, "snapws"), t: t}
+	c := &Cluster{Directory: directory, Binary: filepath.Join(directory, BinaryName), t: t, pathCount: new(atomic.Int64)}
 	t.Cleanup(c.cleanUp)
 	require.NoError(t, os.Chmod(directory, 0o755))
-	require.NoError(t, os.Mkdir(filepath.Join(directory, "work"), 0o755))
+	c.workDirectory = filepath.Join(directory, "work")
+	require.NoError(t, os.Mkdir(c.workDirectory, 0o755))
+	if runNode != nil {
+		config.Binary, err = os.Executable()
+		require.NoError(t, err)
+	}
 	installBinary(t, config.Binary, c.Binary)
 	c.Dev, err = devcluster.Init(t.Context(), devcluster.Config{
 		BackupLocation: config.BackupLocation, BackupName: config.BackupName,
-		Directory: directory, Binary: c.Binary, KillOnExit: true,
+		Directory: directory, Binary: c.Binary, KillOnExit: true, CellCount: config.CellCount,
+		GatewayCount: config.GatewayCount, GatewayFlags: config.GatewayFlags,
 		StorageCount: cmp.Or(config.StorageCount, 3), ExecutorCount: cmp.Or(config.ExecutorCount, 2), StorageFlags: config.StorageFlags,
 		ExecutorFlags: append([]string{"--backend", cmp.Or(config.Backend, "auto")}, config.ExecutorFlags...),
 	})
 	require.NoError(t, err)
 	for _, node := range c.Dev.Nodes {
-		c.AddNode(node)
+		c.AddNode(node).SetOverrides(config.Overrides)
 	}
 	return c
 }
 
 // AddNode makes the cluster responsible for a node that is not running yet.
 func (c *Cluster) AddNode(process *devcluster.Node) *Node {
-	node := &Node{Node: process, t: c.t}
-	if node.Role == identity.Storage {
+	node := &Node{Node: process, t: c.t, runner: processRunner{process}, overrides: map[string]int64{}}
+	if runNode != nil {
+		node.runner = &goroutineRunner{node: process}
+	}
+	node.prepareFailpoints()
+	node.Environment = append(node.Environment, "SNAPWS_NO_CATCH_UP=true")                               // Its timer would change what a test's mounts fetch.
+	node.Environment = append(node.Environment, "SNAPWS_SPARSE_POOL=true", "SNAPWS_POOL_HEADROOM=16GiB") // Hundreds of executors share the disk.
+	node.Environment = append(node.Environment, runguard.RegistryVariable+"="+c.Directory)               // It must not call the runs of other tests.
+	switch node.Role {
+	case identity.Storage:
 		c.Storage = append(c.Storage, node)
-	} else {
+	case devcluster.Gateway:
+		c.Gateways = append(c.Gateways, node)
+	default:
 		node.Client = client.New(node.Socket)
 		c.Executors = append(c.Executors, node)
 	}
 	return node
 }
 
-// ListNodes returns the storage nodes and then the executors.
-func (c *Cluster) ListNodes() []*Node { return slices.Concat(c.Storage, c.Executors) }
+// ListNodes returns the storage nodes, the executors and then the gateways.
+func (c *Cluster) ListNodes() []*Node { return slices.Concat(c.Storage, c.Executors, c.Gateways) }
 
 // StartAll starts the nodes that are not running, and waits until all are ready.
 func (c *Cluster) StartAll() {
 	c.t.Helper()
-	for _, nodes := range [][]*Node{c.Storage, c.Executors} {
+	for _, nodes := range [][]*Node{c.Storage, slices.Concat(c.Executors, c.Gateways)} {
 		for _, node := range nodes {
 			node.Start()
 		}
@@ -161,11 +201,12 @@ func (c *Cluster) StartAll() {
 			node.WaitReady()
 		}
 	}
+	require.NoError(c.t, c.Dev.OpenCells(c.t.Context()))
 }
 
 // NewPath returns an unused path for a mount or a scratch directory. Any goroutine may call it.
 func (c *Cluster) NewPath() string {
-	return filepath.Join(c.Directory, "work", fmt.Sprint(c.pathCount.Add(1)))
+	return filepath.Join(c.workDirectory, fmt.Sprint(c.pathCount.Add(1)))
 }
 
 // NewDirectory creates an empty directory at NewPath.
@@ -208,11 +249,17 @@ func (c *Cluster) RunCLI(executor *Node, arguments ...string) (output string, ex
 }
 
 // FindLeader returns the leader that the first answering executor names, or nil. Any goroutine may call it.
-func (c *Cluster) FindLeader(ctx context.Context) *Node {
+func (c *Cluster) FindLeader(ctx context.Context) *Node { return c.FindCellLeader(ctx, 0) }
+
+// FindCellLeader is FindLeader for any cell.
+func (c *Cluster) FindCellLeader(ctx context.Context, cell int) *Node {
 	for _, executor := range c.Executors {
 		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 		status, _ := executor.Client.GetClusterStatus(ctx) // An error leaves Leader empty.
 		cancel()
+		if cell > 0 && cell < len(status.Cells) {
+			status.Leader = status.Cells[cell].Leader
+		}
 		if index := slices.IndexFunc(c.Storage, func(node *Node) bool { return node.Name == status.Leader }); index >= 0 {
 			return c.Storage[index]
 		}
@@ -260,24 +307,30 @@ func (c *Cluster) cleanUp() {
 	for _, node := range c.ListNodes() {
 		require.NoError(c.t, node.Signal(unix.SIGSTOP))
 	}
-	for _, node := range c.ListNodes() {
+	for _, node := range slices.Backward(c.ListNodes()) {
 		node.shutDown()
 	}
 	for _, node := range c.ListNodes() {
 		node.checkLog()
 	}
-	if c.t.Failed() {
-		for _, node := range c.ListNodes() {
-			c.t.Logf("end of the log of %s:\n%s", node.Name, node.readLogTail())
-		}
-		c.saveLogs()
-	}
+	c.reportLogs()
 	require.NoError(c.t, DetachMounts(c.Directory))
 	if c.t.Failed() && os.Getenv("SNAPWS_KEEP") == "1" {
 		c.t.Logf("kept %s", c.Directory)
 		return
 	}
 	removeTree(c.t, c.Directory)
+}
+
+// reportLogs prints the end of each process's log if the test has failed.
+func (c *Cluster) reportLogs() {
+	if !c.t.Failed() || runNode != nil {
+		return
+	}
+	for _, node := range c.ListNodes() {
+		c.t.Logf("end of the log of %s:\n%s", node.Name, node.readLogTail())
+	}
+	c.saveLogs()
 }
 
 // HistoryFileName names the file in Cluster.Directory to which a failed test writes its recorded requests.

@@ -28,20 +28,37 @@ const (
 	crashReportBytes = 8000
 )
 
-// Node is one process of a Cluster.
+// Node is one node of a Cluster.
 type Node struct {
 	*devcluster.Node
-	// Client is nil for a storage node.
-	Client    *client.Client
-	t         testing.TB
-	isStarted bool
+	// Client is nil for a storage node and a gateway.
+	Client                      *client.Client
+	t                           testing.TB
+	runner                      nodeRunner
+	overrides                   map[string]int64
+	isStarted, isShared, isLost bool
+}
+
+// IsRunning reports whether the node has not exited. It may be paused, or not ready.
+func (n *Node) IsRunning() bool { return n.runner.IsRunning() }
+
+func (n *Node) requireUnshared() {
+	n.t.Helper()
+	require.False(n.t, n.isShared, "%s belongs to a shared cluster: a test that injects faults or reads metrics needs testcluster.Start", n.Name)
+}
+
+// requireOwnProcess skips the test if the node is not a process.
+func (n *Node) requireOwnProcess() {
+	n.t.Helper()
+	n.requireUnshared()
+	RequireIntegration(n.t)
 }
 
 // Start starts the node unless it is running, and does not wait for it.
 func (n *Node) Start() {
 	n.t.Helper()
 	n.CheckAlive()
-	require.NoError(n.t, n.Node.Start())
+	require.NoError(n.t, n.runner.Start())
 	n.isStarted = true
 }
 
@@ -58,12 +75,12 @@ func (n *Node) WaitReady() {
 	n.t.Helper()
 	ctx, cancel := context.WithTimeout(n.t.Context(), WaitTimeout)
 	defer cancel()
-	require.NoError(n.t, n.Node.WaitReady(ctx))
+	require.NoError(n.t, n.WaitReadyWhile(ctx, n.IsRunning))
 	if n.Client == nil {
 		return
 	}
 	// An executor that recovers slowly serves its other mounts meanwhile.
-	executor := client.New(n.Socket)
+	executor := client.New(n.GetOperatorSocket())
 	defer executor.Close()
 	WaitUntil(n.t, n.Name+" has tried to recover its mounts", func() bool {
 		mounts, err := executor.ListMounts(ctx)
@@ -77,13 +94,15 @@ func (n *Node) WaitReady() {
 // Kill sends SIGKILL and waits for the process to exit.
 func (n *Node) Kill() {
 	n.t.Helper()
+	n.requireOwnProcess()
 	n.endProcess(n.Node.Kill)
 }
 
-// Stop sends SIGTERM and waits for the process to exit.
+// Stop sends SIGTERM, or ends the context of a node in this process, and waits for the node to exit.
 func (n *Node) Stop() {
 	n.t.Helper()
-	n.endProcess(n.Node.Stop)
+	n.requireUnshared()
+	n.endProcess(n.runner.Stop)
 }
 
 func (n *Node) endProcess(end func(context.Context) error) {
@@ -107,6 +126,7 @@ func (n *Node) Restart() {
 // Pause sends SIGSTOP, and waits until it has taken effect: until one thread handles the signal, the others go on serving.
 func (n *Node) Pause() {
 	n.t.Helper()
+	n.requireOwnProcess()
 	require.NoError(n.t, n.Signal(syscall.SIGSTOP))
 	pid, err := pidfile.GetHolder(n.PIDFile)
 	require.NoError(n.t, err)
@@ -132,6 +152,11 @@ var runnableState = regexp.MustCompile(`(?m)^State:\s+[RS] `)
 func (n *Node) Resume() {
 	n.t.Helper()
 	require.NoError(n.t, n.Signal(syscall.SIGCONT))
+}
+
+// UseDefaultPool gives an executor that has a disk of its own an allocated pool with the default headroom, from its next start.
+func (n *Node) UseDefaultPool() {
+	n.Environment = append(n.Environment, "SNAPWS_SPARSE_POOL=false", "SNAPWS_POOL_HEADROOM=")
 }
 
 // Wipe kills the node and empties its data directory. An executor's kernel mounts and device server go too.
@@ -167,6 +192,7 @@ func (n *Node) RestoreDisk(backup string) {
 // ReadMetric returns the sum of the metric's series that have all labels, each given as "key=value".
 func (n *Node) ReadMetric(name string, labels ...string) float64 {
 	n.t.Helper()
+	n.requireOwnProcess() // A process has one registry.
 	metrics, err := scrape.ReadMetrics(n.t.Context(), n.MetricsURL)
 	require.NoError(n.t, err)
 	return metrics.SumSeries(name, labels...)
@@ -174,7 +200,11 @@ func (n *Node) ReadMetric(name string, labels ...string) float64 {
 
 func (n *Node) shutDown() {
 	n.t.Helper()
-	n.Kill()
+	if runNode != nil {
+		n.Stop()
+	} else {
+		n.Kill()
+	}
 	if n.Client != nil {
 		n.KillDeviceServer() // It would stay for the reads that wait.
 		n.Client.Close()
@@ -183,11 +213,19 @@ func (n *Node) shutDown() {
 
 var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)|the state checksums differ|` + transport.PanicMessage)
 
+// findCrashReport returns the log at path from its first match of crashPattern, or nil.
+func findCrashReport(path string) []byte {
+	data, _ := os.ReadFile(path) // A node that never started has no log.
+	if match := crashPattern.FindIndex(data); match != nil {
+		return data[match[0]:min(len(data), match[0]+crashReportBytes)]
+	}
+	return nil
+}
+
 func (n *Node) checkLog() {
 	n.t.Helper()
-	data, _ := os.ReadFile(n.LogFile) // A node that never started has no log.
-	if match := crashPattern.FindIndex(data); match != nil {
-		n.t.Errorf("%s crashed, diverged or has a data race:\n%s", n.Name, data[match[0]:min(len(data), match[0]+crashReportBytes)])
+	if report := findCrashReport(n.LogFile); report != nil {
+		n.t.Errorf("%s crashed, diverged or has a data race:\n%s", n.Name, report)
 	}
 }
 

@@ -13,6 +13,7 @@ func (c *Cluster) DeclareLostWithSurvivors(survivorCount int) {
 	arguments := []string{"cluster", "declare-lost", "--accept-data-loss", "--identity-dir", survivor.IdentityDirectory}
 	for _, node := range c.Storage[survivorCount:] {
 		node.Kill()
+		node.isLost = true
 		arguments = append(arguments, node.Name)
 	}
 	RunTool(c.t, c.Binary, arguments...)

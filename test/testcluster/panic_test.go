@@ -3,11 +3,11 @@ package testcluster
 import (
 	"fmt"
 	"os"
-	"path/filepath"
-	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 )
 
 // errorRecorder collects the errors that would fail a test.
@@ -21,23 +21,10 @@ func (r *errorRecorder) Errorf(format string, arguments ...any) {
 }
 
 func TestHandlerPanicIsLoggedCountedAndFailsTheLogCheck(t *testing.T) {
-	files := map[string]string{}
-	for _, role := range []string{"executor", "storage"} {
-		paths, err := filepath.Glob(filepath.Join(GetModuleRoot(t), "internal", role, "*.go"))
-		require.NoError(t, err)
-		method := map[string]string{"executor": "ListWorkspaces", "storage": "Verify"}[role]
-		signature := regexp.MustCompile(`(?m)^func \(\w+ \*service\) ` + method + `\(.*\{$`)
-		for _, path := range paths {
-			source, err := os.ReadFile(path)
-			require.NoError(t, err)
-			if signature.Match(source) {
-				files[path] = signature.ReplaceAllString(string(source), `$0 panic("injected");`)
-			}
-		}
-	}
-	require.Len(t, files, 2)
-	cluster := Start(t, Config{StorageCount: 1, ExecutorCount: 1, Binary: BuildPatchedBinary(t, files)})
+	cluster := Start(t, Config{StorageCount: 1, ExecutorCount: 1})
 	executor := cluster.Executors[0]
+	executor.FailAt("executor.list-workspaces", failpoint.ErrPanic)
+	cluster.Storage[0].FailAt("storage.verify", failpoint.ErrPanic)
 	_, exitCode := cluster.RunCLI(executor, "list")
 	require.NotZero(t, exitCode)
 	// The executor repeats this call until its timeout.
@@ -55,7 +42,7 @@ func TestHandlerPanicIsLoggedCountedAndFailsTheLogCheck(t *testing.T) {
 		node.Kill()
 		log, err := os.ReadFile(node.LogFile)
 		require.NoError(t, err)
-		require.Regexp(t, `level=ERROR msg="request handler panicked".*panic=injected`, string(log))
+		require.Regexp(t, `level=ERROR msg="request handler panicked".*panic="?injected`, string(log))
 		recorder := &errorRecorder{TB: t}
 		(&Node{Node: node.Node, t: recorder}).checkLog()
 		require.Len(t, recorder.messages, 1, node.Name)

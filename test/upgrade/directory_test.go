@@ -14,7 +14,7 @@ import (
 
 func TestDirectoryThatTheReleaseSavedIsNotReplaced(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{Binary: testcluster.BuildCommit(t, releaseCommit), StorageCount: 1, ExecutorCount: 1})
+	cluster := testcluster.Start(t, testcluster.Config{Binary: testcluster.BuildCommit(t, version1Commit), StorageCount: 1, ExecutorCount: 1})
 	f, executor := &fixture{Cluster: cluster, t: t}, cluster.Executors[0]
 	directory := f.NewPath()
 	source := f.NewDirectory()
@@ -25,11 +25,7 @@ func TestDirectoryThatTheReleaseSavedIsNotReplaced(t *testing.T) {
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "created"), 0o755))
 	testcluster.RunTool(t, "sh", "-ec", createDirectory, directory, "second")
 	f.runRelease(executor, 0, "commit", directory)
-	for _, n := range f.ListNodes() {
-		n.Stop()
-		f.startBinary(n, testcluster.GetBinary(t))
-		n.WaitReady()
-	}
+	f.UpgradeStopped()
 	testcluster.WaitUntil(t, "the format version rises", func() bool { return f.readFormatVersion() == format.NewestStateVersion })
 
 	for _, path := range []string{f.Mount(executor, "ws", client.MountOptions{}).Path, directory} {

@@ -13,9 +13,8 @@ import (
 
 func TestHistoryOfTheReleaseGetsTheNewGuarantees(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{Binary: testcluster.BuildCommit(t, releaseCommit), ExecutorCount: 1})
-	f := &fixture{Cluster: cluster, t: t, currentBinary: filepath.Join(cluster.Directory, "snapws-current")}
-	testcluster.RunTool(t, "install", "-m", "755", testcluster.GetBinary(t), f.currentBinary)
+	cluster := testcluster.Start(t, testcluster.Config{Binary: testcluster.BuildCommit(t, version1Commit), ExecutorCount: 1})
+	f := &fixture{Cluster: cluster, t: t}
 	executor, ctx := f.Executors[0], t.Context()
 	readDigests := func(workspace string) (digests []string) {
 		log, err := executor.Client.ReadLog(ctx, workspace, client.LogOptions{})
@@ -38,11 +37,7 @@ func TestHistoryOfTheReleaseGetsTheNewGuarantees(t *testing.T) {
 	f.runRelease(executor, 0, "delete", "reused")
 	oldDigests := readDigests("old")
 
-	for _, n := range f.ListNodes() {
-		n.Stop()
-		f.startBinary(n, f.currentBinary)
-		n.WaitReady()
-	}
+	f.UpgradeStopped()
 	f.waitForNewestFormatVersion()
 
 	// A fork's digest is computed from its rows, with the key.

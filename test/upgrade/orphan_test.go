@@ -79,24 +79,20 @@ func publishOrphans(t *testing.T, sender *node) {
 	publication := p.stageBatches(p.openMount(), append([]*pb.Delta{statetest.NewDelta("-d", "e=3", "f=4")}, make([]*pb.Delta, 16)...)...)
 	require.True(t, p.proposeOnce(publication).GetInProgress())
 	p.proposeOnce(p.newCommand(direct))
-	_, err := p.storage.Propose(t.Context(), &pb.ProposeRequest{Command: publication})
-	require.NoError(t, err)
+	for isInProgress := true; isInProgress; {
+		isInProgress = p.proposeOnce(publication).GetInProgress()
+	}
 }
 
 func TestInvalidGenerationOfTheReleaseIsRefusedAndRestored(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{Binary: testcluster.BuildCommit(t, releaseCommit), ExecutorCount: 1, Backend: testcluster.Copy})
-	f := &fixture{Cluster: cluster, t: t, currentBinary: filepath.Join(cluster.Directory, "snapws-current")}
-	testcluster.RunTool(t, "install", "-m", "755", testcluster.GetBinary(t), f.currentBinary)
+	cluster := testcluster.Start(t, testcluster.Config{Binary: testcluster.BuildCommit(t, version1Commit), ExecutorCount: 1, Backend: testcluster.Copy})
+	f := &fixture{Cluster: cluster, t: t}
 	executor, ctx := f.Executors[0], t.Context()
 	f.Create("w", "")
 	publishOrphans(t, f.Storage[0])
 	earlier := f.Mount(executor, "w", client.MountOptions{})
-	for _, n := range f.ListNodes() {
-		n.Stop()
-		f.startBinary(n, f.currentBinary)
-		n.WaitReady()
-	}
+	f.UpgradeStopped()
 
 	_, err := executor.Client.Mount(ctx, "w", f.NewPath(), client.MountOptions{})
 	require.ErrorIs(t, err, client.ErrBaseDamaged)
@@ -107,7 +103,7 @@ func TestInvalidGenerationOfTheReleaseIsRefusedAndRestored(t *testing.T) {
 	// The earlier mount never showed the orphans, and must not delete them.
 	testcluster.RunTool(t, "mkdir", "-m", "755", filepath.Join(earlier.Path, "d"))
 	require.NoError(t, os.WriteFile(filepath.Join(earlier.Path, "g"), []byte("5"), 0o644))
-	_, err = executor.Client.Commit(ctx, earlier.Path, client.CommitOptions{})
+	_, err = executor.Client.Commit(ctx, earlier.Path, client.CommitOptions{AcceptTornFiles: true})
 	require.NoError(t, err)
 	_, err = executor.Client.Rebase(ctx, earlier.Path, client.RebaseOptions{})
 	require.NoError(t, err)

@@ -35,18 +35,17 @@ func (f *fixture) listInvalidPack() {
 	require.NoError(f.t, err)
 	records[0].ChunkCount = 0
 	creation := &pb.CreateWorkspace{Name: "invalid", WorkspaceId: id.New[id.Workspace]().Bytes(), Payload: &pb.Payload{Delta: &pb.Delta{Packs: records}}}
-	_, err = storage.Submit(f.t.Context(), &pb.Command{Operation: &pb.Command_CreateWorkspace{CreateWorkspace: creation}})
-	require.NoError(f.t, err)
+	p := newProposer(f.t, f.Executors[0])
+	p.proposeOnce(p.newCommand(creation))
 }
 
 // On two nodes the release codes a pack as 2+0, which it cannot read. It also accepts an executor's invalid record.
 func TestPacksThatTheReleaseCannotReadBlockNothingAfterTheUpgrade(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{
-		Binary: testcluster.BuildCommit(t, releaseCommit), StorageCount: 2, ExecutorCount: 1, Backend: testcluster.Copy, StorageFlags: []string{"--seal-age=1s"},
+		Binary: testcluster.BuildCommit(t, version1Commit), StorageCount: 2, ExecutorCount: 1, Backend: testcluster.Copy, StorageFlags: []string{"--seal-age=1s"},
 	})
-	f := &fixture{Cluster: cluster, t: t, currentBinary: filepath.Join(cluster.Directory, "snapws-current")}
-	testcluster.RunTool(t, "install", "-m", "755", testcluster.GetBinary(t), f.currentBinary)
+	f := &fixture{Cluster: cluster, t: t}
 	source, executor := f.NewDirectory(), f.Executors[0]
 	require.NoError(t, tree.Generate(filepath.Join(source, "directory"), tree.NewSpec(1, 20, 3_000_000)))
 	f.runRelease(executor, 0, "create", "ws", "--from", source)
@@ -58,12 +57,7 @@ func TestPacksThatTheReleaseCannotReadBlockNothingAfterTheUpgrade(t *testing.T) 
 	f.listInvalidPack()
 
 	executor.Wipe()
-	for _, n := range f.ListNodes() {
-		n.Stop()
-		n.Argv[0] = f.currentBinary
-	}
-	f.Binary = f.currentBinary
-	f.StartAll()
+	f.UpgradeStopped()
 	checkContent := func(cluster *testcluster.Cluster) {
 		require.NoError(t, tree.Compare(source, cluster.Mount(cluster.Executors[0], "ws", client.MountOptions{}).Path))
 		problems, err := cluster.Executors[0].Client.Verify(t.Context(), "ws")
@@ -87,7 +81,7 @@ func TestPacksThatTheReleaseCannotReadBlockNothingAfterTheUpgrade(t *testing.T) 
 	process, err := f.Dev.CreateJoiningNode()
 	require.NoError(t, err)
 	joiner := f.AddNode(process)
-	f.startBinary(joiner, f.currentBinary)
+	f.startBinary(joiner, f.Binary)
 	testcluster.RunTool(t, f.Binary, "cluster", "add", "--identity-dir", joiner.IdentityDirectory, "--timeout", testcluster.WaitTimeout.String())
 	testcluster.WaitUntil(t, "collection drops the invalid pack", func() bool {
 		_, err := executor.Client.Collect(t.Context(), "")

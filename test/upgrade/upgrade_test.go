@@ -19,7 +19,12 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-const releaseCommit = "1e12859"
+const (
+	// releaseCommit is the last release, with format version 3.
+	releaseCommit = "53cc2b5"
+	// version1Commit has format version 1.
+	version1Commit = "1e12859"
+)
 
 func TestMain(m *testing.M) { testcluster.RunInMountNamespace(m) }
 
@@ -40,6 +45,8 @@ type openMount struct {
 	workspace, path string
 	isReadOnly      bool
 	content         tree.Listing
+	// checkpoint is empty unless the mount has one.
+	checkpoint string
 }
 
 func (f *fixture) scanTree(path string) tree.Listing {
@@ -107,6 +114,10 @@ func (f *fixture) exerciseExecutors() {
 		for _, path := range []string{winner.Path, loser.Path} {
 			require.NoError(f.t, os.WriteFile(filepath.Join(path, "contended"), []byte(path), 0o644))
 		}
+		copied := openMount{executor: executor, workspace: name, content: f.scanTree(winner.Path), checkpoint: f.createCheckpoint(executor, winner.Path)}
+		resumer, resumedPath := f.resumeElsewhere(copied)
+		f.runRelease(resumer, 0, "unmount", "--discard", resumedPath)
+		f.runRelease(executor, 0, "checkpoint", "--delete", copied.checkpoint)
 		f.runRelease(executor, 0, "commit", winner.Path, "--request-id", "winner")
 		f.runRelease(executor, 3, "commit", loser.Path, "--request-id", "loser")
 		f.runRelease(executor, 0, "unmount", winner.Path)
@@ -155,6 +166,13 @@ func readLog(t *testing.T, n *node) string {
 func TestRollingUpgradeFromTheRelease(t *testing.T) {
 	t.Parallel()
 	f := startRelease(t)
+	for index := range f.mounts {
+		if m := &f.mounts[index]; !m.isReadOnly && index%4 != 0 { // Two writable mounts stay without one.
+			m.checkpoint = f.createCheckpoint(m.executor, m.path)
+		}
+	}
+	f.runRelease(f.Executors[0], 0, "fork", "base", "existing/fork")
+	pending := f.leavePendingCommits()
 	l := startLoad(t, f.Cluster)
 	upgradeNode := func(n *node) {
 		t.Log("upgrading", n.Name)
@@ -169,18 +187,23 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 	upgradeNode(f.Executors[0])
 	for _, n := range f.Storage {
 		f.exerciseExecutors()
-		require.Equal(t, format.StateVersion1, f.readFormatVersion(), "the gate opened before %s was upgraded", n.Name)
+		require.Equal(t, format.StateVersion3, f.readFormatVersion(), "the gate opened before %s was upgraded", n.Name)
 		upgradeNode(n)
 	}
 	f.waitForNewestFormatVersion()
 	f.exerciseExecutors()
 	l.waitForRuns()
 	upgradeNode(f.Executors[1])
-	upgradeNode(f.Executors[2])
+	f.addCell(func() { upgradeNode(f.Executors[2]) })
 	l.checkResult()
 
-	for _, m := range f.mounts {
+	f.resolvePendingCommits(pending)
+	for index, m := range f.mounts {
 		require.NoError(t, tree.CompareListings(m.content, f.scanTree(m.path)), "the open mount of %s", m.workspace)
+		if m.checkpoint != "" {
+			f.commitOneCopy(m, index%2 == 0)
+			continue
+		}
 		if !m.isReadOnly {
 			f.runRelease(m.executor, 0, "commit", m.path)
 		}
@@ -217,7 +240,7 @@ func TestDowngradedNodeIsRefused(t *testing.T) {
 	}
 	f.Storage[1].Start()
 	f.Storage[2].Start()
-	require.Contains(t, runReleaseNode(), "written by a newer version of snapws")
+	require.Contains(t, runReleaseNode(), fmt.Sprint("format version ", format.NewestStateVersion))
 	f.StartAll()
 
 	downgraded.Stop()

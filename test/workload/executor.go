@@ -22,6 +22,7 @@ type Executor struct {
 	Client *client.Client
 	// IncompleteMountCount counts the mounts that returned with missing content.
 	IncompleteMountCount atomic.Int64
+	onDemandCount        atomic.Int64
 	// files is held shared while a session uses its mount, and exclusively while a fault changes the executor's files.
 	files     *semaphore.Weighted
 	filesOnce sync.Once

@@ -113,16 +113,16 @@ func (d *Driver) PlayFileCalls(ctx context.Context, workspace string) {
 		_, _ = d.drawContent().WriteTo(&content) // A buffer takes everything.
 		put.File = describeContent(put.Path, content.Bytes())
 	}
-	if d.putFile(ctx, workspace, put, content.Bytes()) {
+	if d.putFile(ctx, workspace, put, listing.GenerationID, content.Bytes()) {
 		d.readFile(ctx, workspace, history.FileCall{Path: put.Path})
 	}
 }
 
 // putFile reports whether the put was accepted.
-func (d *Driver) putFile(ctx context.Context, workspace string, put history.Put, content []byte) bool {
+func (d *Driver) putFile(ctx context.Context, workspace string, put history.Put, generationID string, content []byte) bool {
 	token := "put-" + filepath.Base(d.NewPath())
 	operation := &history.Operation{Kind: history.Commit, Workspace: workspace, Executor: d.Executor.Name, MountPath: token, Token: token, Put: &put}
-	options := client.PutOptions{BaseGeneration: put.BaseGeneration, Delete: !put.File.Exists(), Message: token, RequestID: token}
+	options := client.PutOptions{BaseGeneration: put.BaseGeneration, GenerationID: generationID, Delete: !put.File.Exists(), Message: token, RequestID: token}
 	err := d.resolveCall(ctx, operation, isNeverLost, func(ctx context.Context) error {
 		result, err := d.Executor.Client.Put(ctx, workspace, put.Path, bytes.NewReader(content), options)
 		operation.Generation = result.Generation
@@ -158,15 +158,22 @@ func (d *Driver) PlayPutDirectoryRun(ctx context.Context, workspace string) {
 func (d *Driver) PlayWatch(ctx context.Context, workspace string) {
 	const maxEventCount = 40
 	var call history.FileCall
+	var options client.WatchOptions
 	if d.Random.IntN(3) != 0 {
 		call.After, call.Path = new(d.chooseOldGeneration(ctx, workspace)), chooseOne(d.Random, "", "", "a", history.PutDirectory)
 		if *call.After == 0 {
 			return
 		}
+		listing := d.listFiles(ctx, workspace, history.FileCall{RequestedGeneration: *call.After})
+		if listing.GenerationID == "" {
+			return
+		}
+		// With the workspace's ID, the watch also starts if that generation is collected first.
+		options = client.WatchOptions{After: call.After, GenerationID: listing.GenerationID, WorkspaceID: listing.WorkspaceID, Path: call.Path}
 	}
 	operation := d.newFileOperation(history.Watch, workspace, call)
 	err := d.runCall(ctx, operation, func(ctx context.Context) error {
-		for event, err := range d.Executor.Client.Watch(ctx, workspace, client.WatchOptions{After: call.After, Path: call.Path}) {
+		for event, err := range d.Executor.Client.Watch(ctx, workspace, options) {
 			if err != nil || len(operation.File.Events) == maxEventCount {
 				return err
 			}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -69,7 +68,7 @@ type jobExecution struct {
 	job     *history.Job
 	record  *history.Execution
 	options client.CommitOptions
-	// isAnswered is set once the client may have sent an acknowledgement.
+	// isAnswered is set once the client may have sent an acknowledgement. Until then the mount must have the job's options.
 	isAnswered bool
 	// isRebased is set once a rebase was sent. A commit with the job's options is then conditional only while the executor has the first.
 	isRebased bool
@@ -127,7 +126,7 @@ func (e *jobExecution) commit(ctx context.Context, name string, options client.C
 	if err == nil {
 		e.job.Generations = append(e.job.Generations, result.Generation)
 	}
-	e.isAnswered = e.isAnswered || !errors.Is(err, client.ErrOutcomeUnknown) || strings.Contains(err.Error(), "may still hold the request")
+	e.isAnswered = e.isAnswered || !errors.Is(err, client.ErrOutcomeUnknown)
 	e.record.IsDenied = errors.Is(err, client.ErrConflict)
 	return err
 }
@@ -143,22 +142,29 @@ func (e *jobExecution) commitAndResolve(ctx context.Context) {
 			e.History.AddViolation("stall: the outcome stays unknown in %v", e.job)
 			return
 		}
-		switch choice := e.Random.IntN(8); {
+		switch choice := e.Random.IntN(9); {
 		case choice == 0 || e.isRebased && e.isAnswered:
 			e.unmount(ctx)
 			return
+		case choice == 8:
+			if e.abort(ctx) {
+				return
+			}
 		case choice == 1:
 			e.readLog(ctx)
 		case choice == 2:
 			e.executeJob(ctx, e.workspace, e.job)
-		case choice == 3 && e.isRequestStored(ctx):
+		case choice == 3 && !e.isAnswered:
 			e.isRebased = true
 			_ = e.runStep(ctx, "rebase", func(ctx context.Context) error { // The next step gets the commit's result in any case.
 				defer e.Executor.useFiles()()
 				_, err := e.Executor.Client.Rebase(ctx, e.path, client.RebaseOptions{})
+				if errors.Is(err, client.ErrInvalidArgument) && strings.Contains(err.Error(), "commit --abort") {
+					return nil
+				}
 				return err
 			})
-		case choice < 7 && e.isRequestStored(ctx):
+		case choice < 7 && !e.isAnswered:
 			err = e.commit(ctx, "plain commit", client.CommitOptions{}, e.Random.IntN(3) == 0)
 		default:
 			err = e.commit(ctx, "repeat", e.options, false)
@@ -167,16 +173,17 @@ func (e *jobExecution) commitAndResolve(ctx context.Context) {
 	}
 }
 
-// isRequestStored reports whether the executor lists the commit as unreported. Without that, only a repeat has its options.
-func (e *jobExecution) isRequestStored(ctx context.Context) bool {
-	var mounts []client.Mount
-	_ = e.runCall(ctx, &history.Operation{}, func(ctx context.Context) (err error) { // After a failure nothing is known.
-		mounts, err = e.Executor.Client.ListMounts(ctx)
+// abort drops the commit, and reports whether that has settled its outcome.
+func (e *jobExecution) abort(ctx context.Context) bool {
+	return e.runStep(ctx, "abort", func(ctx context.Context) error {
+		_, err := e.Executor.Client.AbortCommit(ctx, e.path)
+		if failure, ok := errors.AsType[*client.Error](err); ok && failure.CommittedGeneration != 0 {
+			e.job.Generations = append(e.job.Generations, failure.CommittedGeneration)
+			return nil
+		}
+		e.record.IsDenied = err == nil
 		return err
-	})
-	return !e.isAnswered && slices.ContainsFunc(mounts, func(mount client.Mount) bool {
-		return filepath.Base(mount.Path) == filepath.Base(e.path) && strings.Contains(mount.Problem, "repeat that commit")
-	})
+	}) == nil
 }
 
 // unmount discards the mount. Only its first reply has the commit's outcome.

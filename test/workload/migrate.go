@@ -51,7 +51,7 @@ func (s *Session) resumeCheckpoint(ctx context.Context, checkpointID string) boo
 	resumed.readFaultCounts()
 	operation := resumed.newOperation(history.Resume)
 	err := resumed.runCall(ctx, operation, func(ctx context.Context) error {
-		mount, err := resumed.Executor.Client.Mount(ctx, s.workspace, resumed.path, client.MountOptions{Checkpoint: checkpointID, Lazy: !s.mustBeComplete})
+		mount, err := resumed.Executor.Client.Mount(ctx, s.workspace, resumed.path, s.applyMode(client.MountOptions{Checkpoint: checkpointID}))
 		operation.Generation = mount.Generation
 		resumed.adoptMount(mount)
 		return err
@@ -94,7 +94,7 @@ func (s *Session) checkOriginalCannotCommit(ctx context.Context) {
 		if original.isLost() && err == nil {
 			operation.Outcome = history.Unknown // It may have lost its changes. If it made a generation, that has no creator.
 		}
-		if s.History.AddOperation(operation); err != nil && !isRetryable(err) && !errors.Is(err, client.ErrConflict) {
+		if s.History.AddOperation(operation); err != nil && !isRetryable(err) && !errors.Is(err, client.ErrSuperseded) && !errors.Is(err, client.ErrConflict) {
 			original.reportFailure("commit of a copy", err)
 		}
 	}

@@ -32,7 +32,8 @@ func (s *Session) checkSavedAfterPowerLoss(ctx context.Context) {
 		time.Sleep(retryInterval)
 	}
 	// While a problem is reported, the commit may be pending again.
-	if err == nil && status.Problem == "" && len(status.Changes) > 0 && s.hasLostOnlyPower() {
+	isOnlyFenced := status.Problem == string(client.ErrBaseDamaged) && !s.mayHaveDamagedBase()
+	if err == nil && (status.Problem == "" || isOnlyFenced) && len(status.Changes) > 0 && s.hasLostOnlyPower() {
 		s.History.AddViolation("P1: after a power loss, the next commit of mount %q on %s would undo its last one: %v", s.path, s.Executor.Name, status.Changes)
 	}
 }

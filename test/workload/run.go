@@ -3,7 +3,6 @@ package workload
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -66,15 +65,23 @@ func (s *Session) PlayEditStep(ctx context.Context) bool {
 	return isUsable
 }
 
+func (d *Driver) newForkName(prefix string) string {
+	name := prefix + "-" + filepath.Base(d.NewPath())
+	if d.CreatesNamespaces {
+		name += "/fork"
+	}
+	return name
+}
+
 // checkCommitToFork saves the mount as a new workspace, which must have the reference's content. The fork stays, for verify.
 func (s *Session) checkCommitToFork(ctx context.Context) bool {
-	name, path := "saved-"+filepath.Base(s.NewPath()), s.NewPath()
+	name, path := s.newForkName("saved"), s.NewPath()
 	release := s.Executor.useFiles()
 	err := s.runCall(ctx, &history.Operation{}, func(ctx context.Context) error {
 		if _, err := s.Executor.Client.Commit(ctx, s.path, client.CommitOptions{ToFork: name}); err != nil {
 			return err
 		}
-		_, err := s.Executor.Client.Mount(ctx, name, path, client.MountOptions{ReadOnly: true, Lazy: !s.mustBeComplete})
+		_, err := s.Executor.Client.Mount(ctx, name, path, s.applyMode(client.MountOptions{ReadOnly: true}))
 		return err
 	})
 	if err == nil {
@@ -180,7 +187,7 @@ func (d *Driver) PlayRestore(ctx context.Context, workspace string) {
 
 // PlayFork forks an old generation, reads the fork, and deletes it.
 func (d *Driver) PlayFork(ctx context.Context, workspace string) {
-	generation, name := d.chooseOldGeneration(ctx, workspace), fmt.Sprintf("fork-%s", filepath.Base(d.NewPath()))
+	generation, name := d.chooseOldGeneration(ctx, workspace), d.newForkName("fork")
 	if generation == 0 {
 		return
 	}

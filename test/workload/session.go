@@ -29,6 +29,8 @@ type Driver struct {
 	CallTimeouts []time.Duration
 	// Peers are the executors to which sessions migrate, if any.
 	Peers []*Executor
+	// CreatesNamespaces puts each fork in a new namespace.
+	CreatesNamespaces bool
 }
 
 // runCall records one request. ctx only detects a stall.
@@ -87,6 +89,8 @@ type Session struct {
 	// firstPath names the session in the history, also after it has migrated. original is the mount that it left last, or nil.
 	firstPath string
 	original  *Session
+	// usesDefaultMode is set for every second session of an executor that asks for a lazy mount.
+	usesDefaultMode bool
 	// isComplete says that the mount began complete, so that it does not depend on the device server. A rebase keeps that only with mustBeComplete.
 	mustBeComplete, isComplete         bool
 	damageCount, lossCount, spaceEpoch int64
@@ -129,11 +133,17 @@ func (d *Driver) OpenSession(ctx context.Context, workspace string, options clie
 // openSession mounts mounted, which is workspace itself or a fork of its generation forkedGeneration.
 func (d *Driver) openSession(ctx context.Context, workspace, mounted string, forkedGeneration uint64, options client.MountOptions) *Session {
 	s := &Session{Driver: d, workspace: workspace, path: d.NewPath(), reference: d.NewPath(), mustBeComplete: !options.Lazy}
-	if s.firstPath = s.path; !s.mountWorkspace(ctx, mounted, forkedGeneration, options) {
+	s.usesDefaultMode = options.Lazy && d.Executor.onDemandCount.Add(1)%2 == 0
+	if s.firstPath = s.path; !s.mountWorkspace(ctx, mounted, forkedGeneration, s.applyMode(options)) {
 		s.Close(ctx)
 		return nil
 	}
 	return s
+}
+
+func (s *Session) applyMode(options client.MountOptions) client.MountOptions {
+	options.Complete, options.Lazy = s.mustBeComplete, !s.mustBeComplete && !s.usesDefaultMode
+	return options
 }
 
 func (s *Session) mountWorkspace(ctx context.Context, mounted string, forkedGeneration uint64, options client.MountOptions) bool {
@@ -211,7 +221,7 @@ func (s *Session) ApplyEdit(edit Edit) bool {
 		return false
 	}
 	s.edits, s.isSaved = append(s.edits, edit.Description), false
-	if !s.isOverlay { // An overlay's volume regains its space only some time after the disk does.
+	if !s.isOverlay { // An overlay's pool regains its space only some time after the disk does.
 		s.spaceEpoch = s.Executor.spaceEpoch.Load()
 	}
 	expected, actual := edit.Apply(s.reference), edit.Apply(s.path)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestUnmountOutlivesItsCaller(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{Backend: testcluster.Copy, StorageCount: 1, ExecutorCount: 1})
 	w, executor := newWorkspace(t, cluster, ""), cluster.Executors[0]

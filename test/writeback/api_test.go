@@ -42,7 +42,7 @@ func postJSON(t *testing.T, executor *testcluster.Node, method, contentType, bod
 
 func TestConnectAPI(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{})
+	cluster := testcluster.GetShared(t, "")
 	executor := cluster.Executors[0]
 
 	t.Run("an unknown JSON field is refused", func(t *testing.T) {

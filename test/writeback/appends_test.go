@@ -15,8 +15,9 @@ import (
 
 // Every thirtieth writer also inserts a line, so it cannot join a chain, and the file grows across the end of a chunk.
 func TestAppendsAcrossAChunkBoundaryAmongOtherWriters(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	lineCount := (chunk.MaxSize - 4096) / len("initial line 0000000\n")
-	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), fmt.Sprintf("seq -f 'initial line %%07.0f' %d > memory", lineCount))
+	w := newWorkspace(t, testcluster.GetShared(t, ""), fmt.Sprintf("seq -f 'initial line %%07.0f' %d > memory", lineCount))
 	formatRecord := func(index int) string { return fmt.Sprintf("record %d %s\n", index, strings.Repeat("x", 100)) }
 	results := commitConcurrently(w, union, func(index int, directory string) error {
 		path := filepath.Join(directory, "memory")

@@ -50,7 +50,8 @@ func TestCheckpoints(t *testing.T) {
 			"a resumed mount inherits earlier commits and merges":      testInheritedCommits,
 			"a checkpointed change is committed once":                  testCommittedCopies,
 			"a checkpointed change is committed once after a rebase":   testCommittedCopiesAfterRebase,
-			"changes that no checkpoint shares still merge":            testIndependentChanges,
+			"a partial commit supersedes the other copies":             testPartialCommitOfACopy,
+			"the copies of a checkpoint without changes all commit":    testIndependentCopies,
 			"replaced and saved directories keep their identity":       testResumedDirectories,
 			"a Git repository resumes with its index":                  testResumedRepository,
 			"hard links resume as separate files":                      testResumedHardLinks,
@@ -128,23 +129,17 @@ func testCommittedCopies(t *testing.T, cluster *testcluster.Cluster) {
 		early := original.checkpoint()
 		runs := []*run{original, w.resume(1, early), w.resume(0, original.execute("echo later >other").checkpoint())}
 		w.change("echo teammate >>log")
-		winner := runs[winnerIndex].commit(union).Generation
+		runs[winnerIndex].commit(union)
 		w.change("echo teammate again >>log")
 		for index, r := range runs {
-			if index == winnerIndex {
-				continue
+			if index != winnerIndex {
+				w.requireSuperseded(r)
 			}
-			for _, options := range []client.CommitOptions{text, union} {
-				failure := r.failCommit(options, client.ErrConflict)
-				require.Equal(t, "log", failure.Conflicts[0].Path)
-				require.Equal(t, winner, failure.Conflicts[0].Generation)
-			}
-			_, err := r.client.Rebase(t.Context(), r.Path, client.RebaseOptions{Merge: client.MergeUnion})
-			requireCode(t, err, client.ErrConflict)
 		}
-		runs[2].rebase(client.RebaseOptions{Theirs: []string{"log", "other"}})
 		runs[winnerIndex].execute("echo winner >>log").commit(union)
-		runs[2].execute("echo loser >>log").commit(union)
+		runs[2].failCommit(acceptSuperseded, client.ErrConflict)
+		runs[2].rebase(client.RebaseOptions{Theirs: []string{"log", "other"}})
+		runs[2].execute("echo loser >>log").commit(plain)
 		require.Equal(t, "0\nteammate\nonce\nteammate again\nwinner\nloser\n", w.readHead()["log"])
 	}
 }
@@ -159,22 +154,34 @@ func testCommittedCopiesAfterRebase(t *testing.T, cluster *testcluster.Cluster) 
 			first, second = second, first
 		}
 		first.commit(union)
-		second.failCommit(union, client.ErrConflict)
+		w.requireSuperseded(second)
 		require.Equal(t, files{"log": "0\nteammate\nonce\n"}, w.readHead())
 	}
 }
 
-func testIndependentChanges(t *testing.T, cluster *testcluster.Cluster) {
+func testPartialCommitOfACopy(t *testing.T, cluster *testcluster.Cluster) {
 	w := newWorkspace(t, cluster, "echo 0 >log; echo 0 >notes; echo 0 >code")
 	original := w.mount(0, "echo once >>notes; echo once >>code")
 	resumed := w.resume(1, original.checkpoint())
 	original.execute("echo original >>log").checkpoint()
 	resumed.execute("echo resumed >>log").checkpoint()
 	original.commit(client.CommitOptions{Paths: []string{"log", "notes"}})
-	w.change("echo teammate >>code")
-	require.Equal(t, []string{"notes"}, listConflictPaths(resumed.failCommit(union, client.ErrConflict)))
-	resumed.commit(client.CommitOptions{Paths: []string{"log", "code"}, Merge: client.MergeUnion})
-	require.Equal(t, files{"log": "0\noriginal\nresumed\n", "notes": "0\nonce\n", "code": "0\nteammate\nonce\n"}, w.readHead())
+	resumed.failCommit(client.CommitOptions{Paths: []string{"code"}}, client.ErrSuperseded)
+	resumed.commit(client.CommitOptions{Paths: []string{"code"}, AcceptSuperseded: true})
+	require.Equal(t, files{"log": "0\noriginal\n", "notes": "0\nonce\n", "code": "0\nonce\n"}, w.readHead())
+	w.requireSuperseded(original) // A union would add its line of "code" again.
+}
+
+func testIndependentCopies(t *testing.T, cluster *testcluster.Cluster) {
+	w := newWorkspace(t, cluster, "echo 0 >log")
+	original := w.mount(0, "echo once >>log")
+	original.checkpoint()
+	original.commit(plain)
+	checkpointID := original.checkpoint()
+	for _, r := range []*run{w.resume(0, checkpointID), original, w.resume(1, checkpointID)} {
+		r.execute("echo own >>log").commit(union)
+	}
+	require.Equal(t, files{"log": "0\nonce\nown\nown\nown\n"}, w.readHead())
 }
 
 func testResumedDirectories(t *testing.T, cluster *testcluster.Cluster) {
@@ -194,7 +201,7 @@ func testResumedRepository(t *testing.T, cluster *testcluster.Cluster) {
 	original := w.mount(0, "git branch side")
 	duplicate := w.resume(1, original.checkpoint())
 	original.commit(plain)
-	duplicate.failCommit(plain, client.ErrConflict) // Git directories merge without a flag.
+	duplicate.failCommit(plain, client.ErrSuperseded) // Git directories merge without a flag.
 	resumed := w.migrate(w.mount(0, "echo 1 >a; git commit -qam second; echo 1 >b; git add b; echo 1 >c"))
 	require.Equal(t, "M  b\n M c\n", runShell(t, resumed.Path, "git fsck --full --no-dangling 2>/dev/null; git status --porcelain"))
 	resumed.commit(plain)

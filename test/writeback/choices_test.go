@@ -35,7 +35,8 @@ func testTheirsBelowOwnFile(t *testing.T, cluster *testcluster.Cluster) {
 	w.change("echo 2 > notes/b")
 	require.Equal(t, []string{"notes"}, listConflictPaths(r.failRebase(chooseTheirs("notes/b"))))
 	require.Equal(t, files{"notes": "own\n"}, r.readFiles())
-	r.rebase(chooseTheirs("notes"))
+	require.Equal(t, []string{"notes/a"}, listConflictPaths(r.failRebase(chooseTheirs("notes"))))
+	r.rebase(client.RebaseOptions{Theirs: []string{"notes"}, Deletions: client.DeletionsKeep})
 	require.Equal(t, files{"notes/b": "2\n"}, r.readFiles())
 }
 

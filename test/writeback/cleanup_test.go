@@ -71,46 +71,31 @@ func TestCleanupSparesALiveRun(t *testing.T) {
 }
 
 func TestExpiryDoesNotRelyOnADeletedCheckpoint(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})
-	var w *workspace
-	var r *run
-	var checkpoints []client.Checkpoint
-	// The renewal must come while the expiry waits for storage. If it is early or late, the setup starts again.
-	testcluster.WaitUntil(t, "a renewal revives a mount during its expiry's checkpoint", func() bool {
-		w = newWorkspace(t, cluster, "")
-		r = w.mount(0, "echo 1 > a")
-		cluster.Storage[0].Pause()
-		mount, err := r.client.SetTTL(t.Context(), r.Path, time.Second)
-		require.NoError(t, err)
-		testcluster.WaitUntil(t, "the expiry holds the mount", func() bool {
-			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-			defer cancel()
-			_, err := r.client.GetStatus(ctx, r.Path)
-			return err != nil
-		})
-		// A renewal during the expiry's first unmount attempt blocks until the whole expiry has ended.
-		testcluster.WaitUntil(t, "the expiry's first unmount attempt has ended", func() bool {
-			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-			defer cancel()
-			_, err := r.client.Renew(ctx, r.Path)
-			return err == nil
-		})
-		defer r.client.KeepRenewed(mount)()
-		cluster.Storage[0].Resume()
-		if _, err := r.client.SetTTL(t.Context(), r.Path, time.Hour); err != nil {
-			return false
-		}
-		if checkpoints, _ = r.client.ListCheckpoints(t.Context(), w.name); len(checkpoints) == 0 {
-			require.NoError(t, r.client.Unmount(t.Context(), r.Path, client.UnmountOptions{Discard: true}))
-		}
-		return len(checkpoints) > 0
-	})
+	w := newWorkspace(t, cluster, "")
+	r := w.mount(0, "echo 1 > a")
+	// A renewal revives the mount during its expiry's checkpoint.
+	expiry := cluster.Executors[0].BlockAt("expiry.before-checkpoint")
+	mount, err := r.client.SetTTL(t.Context(), r.Path, time.Second)
+	require.NoError(t, err)
+	expiry.WaitForHits(1)
+	_, err = r.client.Renew(t.Context(), r.Path)
+	require.NoError(t, err)
+	stopRenewals := r.client.KeepRenewed(mount)
+	expiry.Disable()
+	_, err = r.client.SetTTL(t.Context(), r.Path, time.Hour)
+	stopRenewals()
+	require.NoError(t, err)
+	checkpoints, err := r.client.ListCheckpoints(t.Context(), w.name)
+	require.NoError(t, err)
+	require.NotEmpty(t, checkpoints)
 	for _, checkpoint := range checkpoints {
 		_, err := r.client.DeleteCheckpoint(t.Context(), checkpoint.ID)
 		require.NoError(t, err)
 	}
-	_, err := r.client.SetTTL(t.Context(), r.Path, time.Millisecond)
+	_, err = r.client.SetTTL(t.Context(), r.Path, time.Millisecond)
 	require.NoError(t, err)
 	w.waitUntilUnmounted()
 	checkpoints, err = r.client.ListCheckpoints(t.Context(), w.name)

@@ -62,7 +62,8 @@ func testReadOnlyMount(t *testing.T, cluster *testcluster.Cluster) {
 func testRepeatedCommits(t *testing.T, cluster *testcluster.Cluster) {
 	w := newWorkspace(t, cluster, "echo 1 > a; echo 1 > b; mkdir d; echo 1 > d/c")
 	r := w.mount(0, "cat a; touch d")
-	require.Equal(t, client.CommitResult{Workspace: w.name, Generation: 1, Skipped: []client.SkippedPath{}}, withoutTimings(r.commit(plain)))
+	expected := client.CommitResult{Workspace: w.name, Generation: 1, GenerationID: r.GenerationID, Skipped: []client.SkippedPath{}}
+	require.Equal(t, expected, withoutTimings(r.commit(plain)))
 
 	r.execute("echo 2 > a; rm -r d; echo 2 > new")
 	require.Equal(t, []client.Change{{Path: "a", Kind: client.Modified}, {Path: "d", Kind: client.Deleted},
@@ -109,6 +110,7 @@ func testPreconditions(t *testing.T, cluster *testcluster.Cluster) {
 }
 
 func testUploadedBytes(t *testing.T, cluster *testcluster.Cluster) {
+	testcluster.RequireIntegration(t)
 	w := newWorkspace(t, cluster, "mkdir d; head -c 8000000 /dev/urandom > d/large")
 	r := w.mount(0, "")
 	countUploadedBytes := func(script string) float64 {

@@ -15,7 +15,7 @@ import (
 
 func TestConcurrentConfigCommandsKeepEveryKind(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{})
+	cluster := testcluster.GetShared(t, "")
 	w := newWorkspace(t, cluster, "")
 	for _, glob := range []string{"a", "b", "c", "d", "e", ""} {
 		expected := client.PathRules{Atomic: []string{}, Regenerable: []string{}, Exclude: []string{}, Merge: []client.MergeRule{}}
@@ -35,13 +35,14 @@ func TestConcurrentConfigCommandsKeepEveryKind(t *testing.T) {
 		commands.Wait()
 		rules, err := w.getClient(1).GetRules(t.Context(), w.name)
 		require.NoError(t, err)
+		expected.Labels = map[string]string{}
 		require.Equal(t, expected, rules)
 	}
 }
 
 func TestPathRulesAtTheLimitsAreStored(t *testing.T) {
 	t.Parallel()
-	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), "")
+	w := newWorkspace(t, testcluster.GetShared(t, ""), "")
 	var globs []string
 	var merge []client.MergeRule
 	for index := range 256 {
@@ -52,6 +53,7 @@ func TestPathRulesAtTheLimitsAreStored(t *testing.T) {
 	expected := client.PathRules{Atomic: globs[1:], Regenerable: globs[4:], Exclude: globs, Merge: merge}
 	rules, err := w.getClient(0).SetRules(t.Context(), w.name, expected)
 	require.NoError(t, err)
+	expected.Labels = map[string]string{}
 	require.Equal(t, expected, rules)
 	w.change("touch a")
 	require.Equal(t, files{"a": ""}, w.readHead())

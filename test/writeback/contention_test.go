@@ -67,7 +67,7 @@ func requireConsecutive(t *testing.T, results []client.CommitResult, maxAttempts
 }
 
 func TestDisjointWritersNeedOneAttempt(t *testing.T) {
-	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), "")
+	w := newWorkspace(t, testcluster.GetShared(t, ""), "")
 	results := commitConcurrently(w, plain, func(index int, directory string) error {
 		if err := os.Mkdir(filepath.Join(directory, "notes"), 0o755); err != nil {
 			return err
@@ -79,7 +79,7 @@ func TestDisjointWritersNeedOneAttempt(t *testing.T) {
 }
 
 func TestAppendingWritersNeedTwoAttempts(t *testing.T) {
-	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), "echo header > memory")
+	w := newWorkspace(t, testcluster.GetShared(t, ""), "echo header > memory")
 	// All records end in the same line, which a merge must not collapse.
 	formatRecord := func(index int) string { return fmt.Sprintf("record %d\nend\n", index) }
 	results := commitConcurrently(w, union, func(index int, directory string) error {
@@ -94,8 +94,9 @@ func TestAppendingWritersNeedTwoAttempts(t *testing.T) {
 }
 
 func TestRerunsOfACounterAreSerialized(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{})
+	cluster := testcluster.GetShared(t, "")
 	w := newWorkspace(t, cluster, "echo 0 > counter")
 	options := client.RunOptions{ScratchDirectory: cluster.NewDirectory(), Retries: 1}
 	var rerunCount atomic.Int64
@@ -127,6 +128,7 @@ func TestRerunsOfACounterAreSerialized(t *testing.T) {
 }
 
 func TestPausedHolderDoesNotBlockOthers(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
 	w := newWorkspace(t, cluster, "echo 1 > a")
@@ -164,7 +166,7 @@ func startContendingWriters(w *workspace) (stop func()) {
 
 func TestStagedCommitAndRestoreSucceedUnderContention(t *testing.T) {
 	t.Parallel()
-	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), "touch log")
+	w := newWorkspace(t, testcluster.GetShared(t, ""), "touch log")
 	r := w.mount(0, "mkdir d; seq -f d/%g 5000 | xargs touch; echo large >> log")
 	defer startContendingWriters(w)()
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -36,6 +37,10 @@ func TestMovedFileIsSavedBesideOtherEditedFiles(t *testing.T) {
 			r.commit(plain)
 			w.change("echo 1 > other")
 			r.execute("mkdir old; " + c.script).commit(plain)
+			if strings.HasPrefix(c.target, "old/") {
+				require.NotContains(t, w.readHead(), c.target, "a move whose source exists again is an overwrite")
+				r.commit(client.CommitOptions{Save: []string{c.target}})
+			}
 			requireSaved(w, r, name, c.target)
 		}
 	}
@@ -43,7 +48,7 @@ func TestMovedFileIsSavedBesideOtherEditedFiles(t *testing.T) {
 }
 
 func TestRewrittenOutputIsNoMove(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, script := range []string{
 			"ln build/o build/a; rm o", "ln build/o old/a; rm o", "ln build/o old/a; sed -i 1d r", "touch build/o; ln build/o old/a", "echo x >> r; touch r build/o",
 			"cp -p r build/o; touch r", "cp -p r build/o; sed -i s/nomatch/x/ r", "sed -i s/9/x/ r; cp -p q build/o; ln build/o old/a; ln build/o build/a",

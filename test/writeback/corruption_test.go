@@ -67,6 +67,22 @@ func TestEditNeverCommitsCorruptBaseBytes(t *testing.T) {
 	})
 }
 
+func TestKnownDamageRefusesChangesWithoutNewContent(t *testing.T) {
+	t.Parallel()
+	cluster := startWithCacheInMemory(t, testcluster.Overlay, "--cache-scrub-period", "200ms")
+	w := newWorkspace(t, cluster, "echo intact >file; echo 1 >other")
+	runs := map[string]*run{}
+	for _, script := range []string{"grep -q intact file || rm other", "grep intact file >other || true", `ln -s "$(cat file)" link`, `mkdir "$(cat file)"`} {
+		runs[script] = w.mount(0, "")
+	}
+	corruptCache(t, w)
+	testcluster.WaitUntil(t, "the scrub has found the damage", func() bool { return cluster.Executors[0].ReadMetric("snapws_cache_damaged_segments_total") == 1 })
+	for script, r := range runs {
+		r.execute(script).failCommit(plain, client.ErrBaseDamaged)
+	}
+	require.Equal(t, files{"file": "intact\n", "other": "1\n"}, w.readHead())
+}
+
 func TestScrubFindsCorruption(t *testing.T) {
 	t.Parallel()
 	cluster := startWithCacheInMemory(t, testcluster.Overlay, "--cache-scrub-period", "200ms")

@@ -12,6 +12,7 @@ import (
 )
 
 func TestDeepTreesNeedFewDescriptors(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
 	processID, err := pidfile.GetHolder(cluster.Executors[0].PIDFile)

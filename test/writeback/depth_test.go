@@ -49,7 +49,7 @@ func TestCommitWithManyAncestorsIsSaved(t *testing.T) {
 		paths = append(paths, directories[chain]+"f")
 		expected[paths[chain]] = ""
 	}
-	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), "mkdir -p "+strings.Join(directories, " "))
+	w := newWorkspace(t, testcluster.GetShared(t, ""), "mkdir -p "+strings.Join(directories, " "))
 	w.change("touch " + strings.Join(paths, " "))
 	require.Equal(t, expected, w.readHead())
 }

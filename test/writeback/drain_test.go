@@ -25,6 +25,7 @@ var (
 )
 
 func TestDrainedRunsGoOnElsewhere(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	// Collection frees whatever the checkpoints fail to pin.
 	cluster := testcluster.Start(t, testcluster.Config{StorageFlags: []string{"--retention=1ms"}, ExecutorFlags: []string{"--no-early-upload"}})
@@ -85,6 +86,7 @@ func TestDrainedRunsGoOnElsewhere(t *testing.T) {
 }
 
 func TestRepeatedCheckpointUploadsOnlyNewChunks(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorFlags: []string{"--no-early-upload"}})
 	w := newWorkspace(t, cluster, "head -c 3000000 /dev/urandom >base")
@@ -168,6 +170,7 @@ func BenchmarkCheckpoint(b *testing.B) {
 }
 
 func TestCrashDuringAResumeLeavesNoMount(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
 		cluster := testcluster.Start(t, testcluster.Config{Backend: backend, StorageCount: 1})

@@ -3,7 +3,6 @@ package writeback
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/platform/holdlock"
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -82,7 +80,7 @@ func TestClientDistinguishesEndedMounts(t *testing.T) {
 		require.Equal(t, expectedPath, result.KeptPath)
 	})
 
-	t.Run("a failed Run names a mount that another caller discarded", func(t *testing.T) {
+	t.Run("a failed Run names no mount that another caller discarded", func(t *testing.T) {
 		w, runErr := newWorkspace(t, cluster, "echo 1 > a"), errors.New("the run's function failed")
 		var firstPath string
 		executor, options := w.getClient(0), client.RunOptions{ScratchDirectory: cluster.NewDirectory(), Retries: 1}
@@ -97,11 +95,6 @@ func TestClientDistinguishesEndedMounts(t *testing.T) {
 			return nil
 		})
 		require.ErrorIs(t, err, runErr)
-		expectedfailure.Run(t, "run-named-a-removed-mount", `^KeptPath is the discarded mount`, func() error {
-			if result.KeptPath == firstPath {
-				return fmt.Errorf("KeptPath is the discarded mount %q", firstPath)
-			}
-			return nil
-		})
+		require.Empty(t, result.KeptPath)
 	})
 }

@@ -128,11 +128,11 @@ func TestForkKeepsFlattenedFiles(t *testing.T) {
 	})
 }
 
-func TestDoctorChecksVolumes(t *testing.T) {
+func TestDoctorChecksThePool(t *testing.T) {
 	testcluster.RequirePrivilege(t)
 	t.Parallel()
 	cluster := testcluster.Init(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
-	require.Regexp(t, "^ok", runDoctor(t, cluster)["volumes"])
-	withoutSettings := []string{"unshare", "--mount", "sh", "-c", `mount -t tmpfs tmpfs /sys/fs/ext4 && exec "$@"`, "-"}
-	require.Regexp(t, "^warning: .*/sys/fs/ext4", runDoctor(t, cluster, withoutSettings...)["volumes"])
+	require.Regexp(t, "^ok", runDoctor(t, cluster)["overlay"])
+	withoutLoopDevices := []string{"unshare", "--mount", "sh", "-c", `mount --bind /dev/null /dev/loop-control && exec "$@"`, "-"}
+	require.Regexp(t, "^warning: .*loop device", runDoctor(t, cluster, withoutLoopDevices...)["overlay"])
 }

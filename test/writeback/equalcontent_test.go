@@ -10,7 +10,7 @@ import (
 )
 
 func TestEqualContentAloneIsNoMove(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		start := func(path, theirLine, ourLine string) (*workspace, *run) {
 			w := newWorkspace(t, cluster, "echo ok > health; touch -d 2020-01-01 health; touch results.log")
 			r := w.mount(0, "rm health; echo "+ourLine+" >> "+path)
@@ -19,7 +19,9 @@ func TestEqualContentAloneIsNoMove(t *testing.T) {
 		}
 		for _, lines := range [][2]string{{"ok", "failed"}, {"failed", "ok"}} {
 			w, r := start("results.log", lines[0], lines[1])
-			r.commit(union)
+			require.Equal(t, []string{"health"}, listConflictPaths(r.failCommit(union, client.ErrConflict)))
+			r.rebase(client.RebaseOptions{Merge: client.MergeUnion, Theirs: []string{"health"}})
+			r.commit(plain)
 			require.Equal(t, files{"results.log": lines[0] + "\n" + lines[1] + "\n"}, w.readHead())
 			_, r = start("new.txt", lines[0], lines[1])
 			r.failCommit(text, client.ErrConflict)
@@ -28,7 +30,7 @@ func TestEqualContentAloneIsNoMove(t *testing.T) {
 }
 
 func TestChoiceKeepsAnUnrelatedFileOfEqualContent(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, choice := range []client.RebaseOptions{chooseOurs("scratch"), chooseTheirs("scratch")} {
 			w := newWorkspace(t, cluster, "echo ok > scratch; touch -d 2020-01-01 scratch")
 			r := w.mount(0, "rm scratch; echo ok > own")
@@ -40,7 +42,7 @@ func TestChoiceKeepsAnUnrelatedFileOfEqualContent(t *testing.T) {
 }
 
 func TestUnionNeverJoinsAMoveWhoseTimeChanged(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		start := func(edit string) (*workspace, *run) {
 			w := newWorkspace(t, cluster, "echo count=1 > old.txt; touch -d 2020-01-01 old.txt")
 			r := w.mount(0, "mv old.txt new.txt; "+edit)
@@ -50,9 +52,8 @@ func TestUnionNeverJoinsAMoveWhoseTimeChanged(t *testing.T) {
 		_, r := start("sed -i s/1/2/ new.txt")
 		r.failCommit(union, client.ErrConflict)
 
-		// An edit in place keeps the inode, which proves the move.
 		w, r := start("echo count=2 > new.txt")
-		r.commit(union)
-		require.Equal(t, files{"new.txt": "count=2\n"}, w.readHead())
+		r.failCommit(union, client.ErrConflict)
+		require.Equal(t, files{"new.txt": "count=1\n"}, w.readHead())
 	})
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestExcludedFileAboveTheLimitDoesNotBlockUnmount(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, "echo 1 > saved")
 		_, err := w.getClient(0).SetRules(t.Context(), w.name, client.PathRules{Exclude: []string{"scratch/"}})
 		require.NoError(t, err)
@@ -22,11 +22,12 @@ func TestExcludedFileAboveTheLimitDoesNotBlockUnmount(t *testing.T) {
 }
 
 func TestExcludedFileAboveTheLimitDoesNotBlockTheSearchForMoves(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, "seq 3 | tee deleted > grown; seq 99999 > large").setRules(moveRules)
 		r := w.mount(0, "mkdir old; truncate -s 200G old/sparse; rm deleted; cp -p large old/copy; rm large")
 		r.commit(plain)
-		require.Equal(t, files{"grown": "1\n2\n3\n", "old/copy": runShell(t, "/", "seq 99999")}, w.readHead())
-		r.execute("mv grown old; truncate -s 200G old/grown").failCommit(plain, client.ErrLimitExceeded)
+		require.Equal(t, files{"grown": "1\n2\n3\n"}, w.readHead())
+		r.execute("mv grown old; truncate -s 200G old/grown").failCommit(plain, client.ErrInvalidArgument)
+		r.failCommit(client.CommitOptions{Save: []string{"old/grown"}}, client.ErrLimitExceeded)
 	})
 }

@@ -14,6 +14,7 @@ import (
 )
 
 func TestQueuedCommitsSurviveTwoChangesOfLeader(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	// queueDuration exceeds the storage client's outage timeout of 10 s.
 	const holderCount, commitCount, queueDuration = 12, 12, 11 * time.Second

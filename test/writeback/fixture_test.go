@@ -1,4 +1,4 @@
-// Package writeback tests commits, merges, rebases, path rules and executor recovery on real processes.
+// Package writeback tests commits, merges, rebases, path rules and executor recovery.
 package writeback
 
 import (
@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/testcluster"
@@ -41,11 +42,28 @@ type run struct {
 
 var workspaceCount atomic.Int64
 
+// runOnSharedClusters is runOnEachBackend for a test that injects no fault, and reads no state of the whole cluster.
+func runOnSharedClusters(t *testing.T, test func(t *testing.T, cluster *testcluster.Cluster)) {
+	t.Parallel()
+	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) { test(t, testcluster.GetShared(t, backend)) })
+}
+
+// runOnEachBackend gives test a cluster of its own for each backend.
 func runOnEachBackend(t *testing.T, test func(t *testing.T, cluster *testcluster.Cluster)) {
 	t.Parallel()
 	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
 		test(t, testcluster.Start(t, testcluster.Config{Backend: backend}))
 	})
+}
+
+// runConcurrently avoids t.Parallel, with which every test would start its cluster before the subtests of any had ended.
+func runConcurrently(t *testing.T, cluster *testcluster.Cluster, tests map[string]func(*testing.T, *testcluster.Cluster)) {
+	var group errgroup.Group
+	group.SetLimit(8)
+	for name, test := range tests {
+		group.Go(func() error { t.Run(name, func(t *testing.T) { test(t, cluster) }); return nil })
+	}
+	require.NoError(t, group.Wait())
 }
 
 // newWorkspace imports the directory that script builds.

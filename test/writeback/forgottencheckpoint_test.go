@@ -12,6 +12,7 @@ import (
 )
 
 func TestForgottenCheckpointOrCommitIsMergedOnce(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		executor, backup, unionRebase := cluster.Executors[0], cluster.NewPath(), client.RebaseOptions{Merge: client.MergeUnion}
 		// Each case lets one mount commit, and returns the other.
@@ -48,9 +49,8 @@ func TestForgottenCheckpointOrCommitIsMergedOnce(t *testing.T) {
 
 		for name, commitOne := range cases {
 			later := commitOne(originals[name], resumed[name]).execute("echo later >>log")
-			require.Contains(t, later.failCommit(union, client.ErrConflict).Message, "same checkpoint", name)
-			_, err := later.client.Rebase(t.Context(), later.Path, unionRebase)
-			require.ErrorIs(t, err, client.ErrConflict, name)
+			workspaces[name].requireSuperseded(later)
+			later.failCommit(acceptSuperseded, client.ErrConflict)
 			later.rebase(client.RebaseOptions{Theirs: []string{"log"}})
 			later.execute("echo again >>log").commit(union)
 			require.Equal(t, files{"log": "base\nonce\nagain\n"}, workspaces[name].readHead(), name)

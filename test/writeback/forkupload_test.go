@@ -10,6 +10,7 @@ import (
 )
 
 func TestCommitToForkUploadsNothingThatTheMountCommitted(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
 	w := newWorkspace(t, cluster, "echo 1 > base")

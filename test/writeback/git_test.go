@@ -15,7 +15,7 @@ func TestRebaseInGitDirectory(t *testing.T) {
 	requireTools(t, "git")
 	const branch = "branch() { git update-ref refs/heads/$1 $(git commit-tree -p main -m $2 'main^{tree}'); }\n"
 	const gc = "; git reflog expire --expire=now --all; git gc -q --prune=now"
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for name, c := range map[string]struct{ base, ours, theirs, withOurs, withTheirs string }{
 			"distinct branches": {"", "branch a ours", "branch b theirs", "a=ours b=theirs main=first", "a=ours b=theirs main=first"},
 			"one branch moved on both sides": {

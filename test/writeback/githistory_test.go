@@ -154,9 +154,10 @@ func requireRebasedRefs(t *testing.T, base, own, upstream, result gitRefs, isOur
 
 // TestRandomGitCommands requires that each generation passes git fsck, and has the refs of the one before with exactly its commit's changes.
 func TestRandomGitCommands(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	requireTools(t, "git")
 	const workerCount, runsPerWorker = 5, 3
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for seed := range uint64(*seedCount) {
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 				t.Parallel()

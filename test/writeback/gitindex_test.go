@@ -23,8 +23,9 @@ const (
 )
 
 func TestGitIndexInNewMounts(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	requireTools(t, "git")
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for name, test := range map[string]func(*testing.T, *testcluster.Cluster){
 			"formats": testIndexFormats, "invisible edits": testInvisibleEdits, "later generations": testIndexOfLaterGenerations,
 			"submodule and work tree": testNestedIndexes, "owner": testIndexOwner, "rebase": testIndexAfterRebase, "random history": testRandomGitHistory,

@@ -27,10 +27,12 @@ func describeRepository(t *testing.T, directory string) string {
 }
 
 func TestGitMerging(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	requireTools(t, "git")
 	t.Parallel()
 	const (
 		conflict  = "conflict"
+		stopAm    = "git format-patch -1 --stdout main | git am || test -d .git/rebase-apply"
 		submodule = `git -c protocol.file.allow=always submodule add -q "$PWD" sub; git commit -qm submodule`
 		remote    = "git clone -q --bare . remote.git; git remote add origin remote.git; git fetch -q; cd remote.git; branch main fetched"
 	)
@@ -46,7 +48,12 @@ func TestGitMerging(t *testing.T) {
 		"packed refs in the base":      {"branch a 0; branch b 0; gc", "branch a 1", "branch b 2", "a=1 b=2 main=first"},
 		"equal fetches":                {remote, "git fetch -q", "GIT_COMMITTER_NAME=other git fetch -q origin", "main=first origin/main=fetched"},
 		"a bare repository":            {remote, "cd remote.git; branch a 1", "git push -q origin main:b", "main=first origin/b=first origin/main=first"},
-		"scratch files and gc":         {"", "git reset -q --hard; echo 1 > .git/FETCH_HEAD", "branch a 2; git gc -q --prune=now", "a=2 main=first"},
+		"FETCH_HEAD and gc":            {"", "git reset -q --hard; echo 1 > .git/FETCH_HEAD", "branch a 2; git gc -q --prune=now", conflict},
+		"a branch and a stopped merge": {"branch a 0", "git merge -q --no-ff --no-commit a", "work b 2", "a=0 b=2 main=first"},
+		"ORIG_HEAD and a stopped am":   {"work a 0; git reset -q", stopAm, "git checkout -q a; git reset -q; git checkout -q -", conflict},
+		"a supported extension":        {"git config extensions.worktreeConfig true", "work a 1", "work b 2", "a=1 b=2 main=first"},
+		"an unsupported extension":     {"git config extensions.future true", "work a 1", "work b 2", conflict},
+		"a split index":                {"git config core.splitIndex true; git status", "work a 1", "work b 2", "a=1 b=2 main=first"},
 		"gc of a submodule":            {submodule, "work a 1", "cd sub; branch b 2; gc", "a=1 main=submodule sub/b=2 sub/main=first"},
 		"branches of a submodule":      {submodule, "cd sub; work a 1", "cd sub; work b 2", "main=submodule sub/a=1 sub/b=2 sub/main=first"},
 		"gc and a branch of one":       {submodule, "cd sub; work a 1", "cd sub; gc", conflict},
@@ -63,7 +70,17 @@ func TestGitMerging(t *testing.T) {
 		"pruned objects":               {"git commit-tree -m 0 'main^{tree}' > dangling", "git prune", "git branch a $(cat dangling)", conflict},
 		"packed-refs":                  {"", "git pack-refs --all --no-prune", "echo 2 | git hash-object -w --stdin", conflict},
 		"shallow":                      {"", "git rev-parse main > .git/shallow", "branch a 2", conflict},
-		"config":                       {"", "git config user.name other", "branch a 2", conflict},
+		"config and a branch":          {"", "git config user.name other", "branch a 2", "a=2 main=first"},
+		"config and gc":                {"", "git config user.name other", "gc", conflict},
+		"one section":                  {"", "git config user.name other", "git config user.email other", conflict},
+		"core and the checkout":        {"", "git config core.hooksPath hooks", "echo 1 > a; git add a", "main=first"},
+		"extensions":                   {"", "git config extensions.worktreeConfig true", "branch a 2", conflict},
+		"a continued line of config":   {"", `printf '[alias]\na = b\\\nc\n' >> .git/config`, "git config user.name other", conflict},
+		"config of a deleted branch":   {"git branch a", "git branch -u main a", "git branch -D a", conflict},
+		"a work tree and a commit":     {"", "git worktree add -q a", "git commit -q --allow-empty -m 2", "a=first main=2"},
+		"a removed work tree":          {"git worktree add -q a", "rm -r a; git worktree prune", "git worktree add -q b", "a=first b=first main=first"},
+		"work trees of one name":       {"", "git worktree add -qb a 1/tree", "git worktree add -qb b 2/tree", conflict},
+		"work trees of one branch":     {"git branch a", "git worktree add -q 1 a", "git worktree add -q 2 a", conflict},
 		"a deleted repository":         {"", "rm -rf .git", "branch a 2", conflict},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -88,12 +105,23 @@ func TestGitMerging(t *testing.T) {
 			}
 		})
 	}
-	t.Run("upstream's scratch files stand", func(t *testing.T) {
+	t.Run("the later commit's commands count as the last", func(t *testing.T) {
 		w := newWorkspace(t, cluster, createRepository)
 		r := w.mount(0, gitFunctions+"work a ours; git reset -q --hard")
 		w.change(gitFunctions + "work b theirs; git reset -q --hard")
-		require.Subset(t, listSkippedPaths(r.commit(plain).Skipped), []string{".git/COMMIT_EDITMSG", ".git/ORIG_HEAD", ".git/logs/HEAD"})
-		require.Equal(t, "theirs\n", w.readHead()[".git/COMMIT_EDITMSG"])
+		r.commit(plain)
+		require.Equal(t, "ours\n", w.readHead()[".git/COMMIT_EDITMSG"])
+		r.execute(gitFunctions + "work c again").commit(plain)
+		require.Equal(t, "commit: again\ncommit: ours\ncommit: theirs\n", runShell(t, w.mount(1, "").Path, "git reflog --format=%gs | grep commit:"))
+	})
+	t.Run("a rebase keeps the previous branch and FETCH_HEAD", func(t *testing.T) {
+		for script, options := range map[string]client.RebaseOptions{":": {}, "git tag same": chooseTheirs(".git")} {
+			w := newWorkspace(t, cluster, createRepository)
+			r := w.mount(0, "git checkout -qb a; git fetch -q . main;"+script)
+			w.change(gitFunctions + "work b theirs; git fetch -q . b;" + script)
+			r.rebase(options)
+			require.Equal(t, "main\nfirst\n", runShell(t, r.Path, "git checkout -q -; git branch --show-current; git log -1 --format=%s FETCH_HEAD"))
+		}
 	})
 	t.Run("regenerable files yield as without a merge", func(t *testing.T) {
 		w := newWorkspace(t, cluster, createRepository+"mkdir __pycache__")
@@ -110,7 +138,9 @@ func TestGitMerging(t *testing.T) {
 		w := create()
 		r := w.mount(0, visit)
 		w.change("git prune")
-		require.Contains(t, listSkippedPaths(r.commit(plain).Skipped), ".git/logs/HEAD")
+		r.failCommit(plain, client.ErrConflict)
+		r.rebase(chooseTheirs(".git"))
+		r.commit(plain)
 		require.Equal(t, "main=first", describeRepository(t, w.mount(1, "").Path))
 
 		w = create()
@@ -161,9 +191,10 @@ func TestGitMerging(t *testing.T) {
 
 // TestConcurrentGitBranches has each run commit to a branch of its own and switch back. Every third one also pushes it to a bare repository.
 func TestConcurrentGitBranches(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	requireTools(t, "git")
 	t.Parallel()
-	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), createRepository+"git init -q --bare remote.git")
+	w := newWorkspace(t, testcluster.GetShared(t, ""), createRepository+"git init -q --bare remote.git")
 	results := commitConcurrently(w, plain, func(index int, directory string) error {
 		script := fmt.Sprintf("%swork run-%d %d", gitFunctions, index, index)
 		if index%3 == 0 {

@@ -14,7 +14,7 @@ import (
 
 func TestRerunReservesTheGlobThatItConflictedOn(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{})
+	cluster := testcluster.GetShared(t, "")
 	for _, isAtomic := range []bool{false, true} {
 		w := newWorkspace(t, cluster, "mkdir index; touch index/first.seg")
 		options, script := client.RunOptions{Retries: 1, ScratchDirectory: cluster.NewDirectory()}, "ls index > summary"
@@ -32,7 +32,8 @@ func TestRerunReservesTheGlobThatItConflictedOn(t *testing.T) {
 			}
 			ctx, cancel := context.WithTimeout(ctx, time.Second)
 			defer cancel()
-			_, err := w.getClient(1).Put(ctx, w.name, "index/third.seg", strings.NewReader("x"), client.PutOptions{BaseGeneration: mount.Generation})
+			_, err := w.getClient(1).Put(ctx, w.name, "index/third.seg", strings.NewReader("x"),
+				testcluster.GetPutOptions(t, w.getClient(1), w.name, mount.Generation))
 			require.Error(t, err, "a new match waits for the rerun")
 			return nil
 		})

@@ -10,7 +10,7 @@ import (
 
 func TestResumedImportListsSkippedPaths(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{})
+	cluster := testcluster.GetShared(t, "")
 	parent := cluster.NewDirectory()
 	runShell(t, parent, "mkdir source; mkfifo source/queue")
 	for _, status := range []string{"created", "identical"} {

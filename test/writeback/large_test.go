@@ -17,6 +17,7 @@ import (
 
 // The kill follows the publication as closely as it can, so it usually interrupts the saving of the pending commit's pages.
 func TestLargeCommitSurvivesAKill(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
 	w := newWorkspace(t, cluster, "mkdir d; cd d; seq 9000 | split -l 1 -a 4 -d")
@@ -47,6 +48,7 @@ func TestLargeCommitSurvivesAKill(t *testing.T) {
 }
 
 func TestCommitToForkSharesThePacksOfTheBase(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageFlags: []string{"--retention", "1s"}})
 	w := newWorkspace(t, cluster, "mkdir d; cd d; head -c 6000000 /dev/urandom | split -b 4000 -a 4")
@@ -66,6 +68,7 @@ func TestCommitToForkSharesThePacksOfTheBase(t *testing.T) {
 }
 
 func TestOversizedContentIsRefusedBeforeItIsHashed(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
 	const oversize = "for i in $(seq 26); do truncate -s 5G sparse$i; done"
@@ -76,9 +79,10 @@ func TestOversizedContentIsRefusedBeforeItIsHashed(t *testing.T) {
 
 	// The executor hashes finished files in the background while they are within the limit, so it must find all of them finished at once.
 	r := newWorkspace(t, cluster, "").mount(0, "")
-	cluster.Executors[0].Pause()
+	prescan := cluster.Executors[0].BlockAt("executor.before-prescan")
+	prescan.WaitForHits(1)
 	r.execute("echo 1 > a; " + oversize + "; sleep 0.4")
-	cluster.Executors[0].Resume()
+	prescan.Disable()
 	r.failCommit(plain, client.ErrLimitExceeded)
 	require.Less(t, cluster.Executors[0].ReadMetric("snapws_capture_hashed_bytes_total"), 100.0)
 	require.True(t, r.execute("rm sparse*").commit(plain).Changed)
@@ -86,7 +90,7 @@ func TestOversizedContentIsRefusedBeforeItIsHashed(t *testing.T) {
 
 func TestExportSpansWindows(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{})
+	cluster := testcluster.GetShared(t, "")
 	w := newWorkspace(t, cluster, `head -c 40000001 /dev/urandom > random; truncate -s 9000000 zeros; cp random same; touch empty
 		mkdir d; ln -s ../random d/link; cd d; seq 5000 | split -l 1 -a 4 -d`)
 	var archive bytes.Buffer
@@ -99,7 +103,7 @@ func TestExportSpansWindows(t *testing.T) {
 }
 
 func TestLongestPathIsSavedAndALongerOneIsRefused(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		name := strings.Repeat("n", manifest.MaxNameBytes)
 		directory, target := strings.Repeat(name+"/", 14), strings.Repeat("t", manifest.MaxPathBytes)
 		// The top directory's name has one byte to spare. The path of the file, and that of the link, has exactly the limit.

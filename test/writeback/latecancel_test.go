@@ -16,6 +16,7 @@ import (
 )
 
 func TestLateCancellationSparesAMountThatARepeatHasReported(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
 	w, executor := newWorkspace(t, cluster, "echo 1 > a"), cluster.Executors[0]
@@ -41,6 +42,7 @@ func TestLateCancellationSparesAMountThatARepeatHasReported(t *testing.T) {
 }
 
 func TestRepeatedMountDoesNotWaitForACommit(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
 	w, executor, path := newWorkspace(t, cluster, "echo 1 > a"), cluster.Executors[0], cluster.NewPath()

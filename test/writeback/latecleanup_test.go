@@ -15,6 +15,7 @@ import (
 )
 
 func TestResumedExecutorCompletesTheCleanupOfRuns(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	const runCount = 16
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})

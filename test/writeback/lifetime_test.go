@@ -63,6 +63,7 @@ func runJSON[Result any](t *testing.T, cluster *testcluster.Cluster, expectedExi
 }
 
 func TestMountLifetimes(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for name, test := range map[string]func(*testing.T, *testcluster.Cluster){
 			"an expired mount's changes become a logged checkpoint or are discarded": testExpiry,
@@ -79,6 +80,7 @@ func TestMountLifetimes(t *testing.T) {
 }
 
 func testExpiry(t *testing.T, cluster *testcluster.Cluster) {
+	testcluster.RequireIntegration(t)
 	w := newWorkspace(t, cluster, "echo 0 >a")
 	runJSON[client.Mount](t, cluster, 0, "mount", w.name, cluster.NewPath(), "--ttl", shortTTL.String())
 	w.mountWith(0, client.MountOptions{TTL: time.Hour, OnExpiry: client.ExpiryDiscard}).execute("echo discarded >a").setTTL(shortTTL)
@@ -225,6 +227,7 @@ func testForkTTL(t *testing.T, cluster *testcluster.Cluster) {
 }
 
 func TestExpiryOutlastsARestartAndAnOutage(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})
 	w, executor := newWorkspace(t, cluster, ""), cluster.Executors[0]

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/executor/cgroup"
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -43,21 +42,26 @@ func TestConflictOfARevertedReplayUsesItsKey(t *testing.T) {
 	}
 }
 
-func TestConflictOfPreconditionsFromBeforeARebase(t *testing.T) {
+func TestPreconditionsPreventARebase(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})
 	droppingClient := newClientWithoutExecutor(t, cluster)
 	for name, c := range map[string]struct{ required, upstream, expectedPath string }{
 		"changed file":           {"input", "echo 2 > input", "input"},
 		"changed match":          {"in*", "echo 2 > input", "input"},
-		"glob without its match": {"in*", "rm input", ""},
+		"glob without its match": {"in*", "rm input", "input"},
 		"unrelated change":       {"input", "echo 1 > other", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, options := newWorkspace(t, cluster, "echo 1 > input"), client.CommitOptions{RequestID: "job", RequireUnchanged: []string{c.required}}
 			r := w.mount(0, "echo result > output").commitWithoutReply(droppingClient, options)
 			w.mount(0, c.upstream).commit(client.CommitOptions{Author: "upstream"})
-			r.rebase(client.RebaseOptions{})
+			r.failRebaseOfRequest(client.RebaseOptions{})
+			if c.expectedPath == "" {
+				r.commit(plain)
+				require.Equal(t, options.RequestID, w.readLog()[0].RequestID)
+				return
+			}
 			conflicts := r.failCommit(plain, client.ErrConflict).Conflicts
 			require.Len(t, conflicts, 1)
 			require.Equal(t, []any{c.expectedPath, uint64(2), "upstream"}, []any{conflicts[0].Path, conflicts[0].Generation, conflicts[0].Author})
@@ -69,21 +73,21 @@ func TestConflictOfPreconditionsFromBeforeARebase(t *testing.T) {
 		w, lossyClient := newWorkspace(t, cluster, "echo 1 > input"), newClientWithoutReplies(t, cluster)
 		r := w.mount(0, "cp input output").interruptCommit(lossyClient, guardedJob)
 		w.change("echo 2 > input")
-		r.rebase(client.RebaseOptions{})
-		r.interruptCommit(r.client, guardedJob).commitWithoutReply(lossyClient, guardedJob)
+		r.failRebaseOfRequest(client.RebaseOptions{})
+		r.interruptCommit(r.client, plain).commitWithoutReply(lossyClient, guardedJob)
 		require.Equal(t, []string{"input"}, listConflictPaths(r.failCommit(guardedJob, client.ErrConflict)))
 	})
 	t.Run("an applied key is replayed", func(t *testing.T) {
 		w := newWorkspace(t, cluster, "echo 1 > input")
 		r := w.mount(0, "cp input output").commitWithoutReply(droppingClient, guardedJob)
 		w.mount(0, "cp input rerun-output").commit(guardedJob)
-		r.rebase(client.RebaseOptions{})
+		r.failRebaseOfRequest(client.RebaseOptions{})
 		require.True(t, r.commit(plain).Replayed)
 		r.failCommit(plain, client.ErrAlreadyExists)
 	})
 }
 
-func TestConflictOfRebasedPreconditionsIgnoresOwnCommits(t *testing.T) {
+func TestPreconditionsIgnoreOwnCommitsAfterARefusedRebase(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})
 	droppingClient := newClientWithoutExecutor(t, cluster)
@@ -105,7 +109,12 @@ func TestConflictOfRebasedPreconditionsIgnoresOwnCommits(t *testing.T) {
 				r.commit(plain)
 				r.execute("echo result > output").commitWithoutReply(droppingClient, options)
 				w.mount(0, c.later).commit(client.CommitOptions{Author: "upstream"})
-				r.rebase(client.RebaseOptions{Live: isLive})
+				r.failRebaseOfRequest(client.RebaseOptions{Live: isLive})
+				if c.expectedPath == "" {
+					r.commit(plain)
+					require.Equal(t, options.RequestID, w.readLog()[0].RequestID)
+					return
+				}
 				conflicts := r.failCommit(plain, client.ErrConflict).Conflicts
 				require.Len(t, conflicts, 1)
 				require.Equal(t, []string{c.expectedPath, "upstream"}, []string{conflicts[0].Path, conflicts[0].Author})
@@ -117,10 +126,7 @@ func TestConflictOfRebasedPreconditionsIgnoresOwnCommits(t *testing.T) {
 		r := newWorkspace(t, cluster, "echo 1 > input").mount(0, "echo 2 > input")
 		r.commit(plain)
 		r.execute("echo result > output").commitWithoutReply(droppingClient, guardedJob)
-		r.rebase(client.RebaseOptions{})
-		expectedfailure.Run(t, "rebased-precondition-names-an-own-commit", `has been rebased onto 2 since`, func() error {
-			_, err := r.client.Commit(t.Context(), r.Path, guardedJob)
-			return err
-		})
+		r.failRebaseOfRequest(client.RebaseOptions{})
+		require.EqualValues(t, 3, r.commit(guardedJob).Generation)
 	})
 }

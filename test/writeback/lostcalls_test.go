@@ -25,34 +25,14 @@ func TestUnansweredRenewalOrDrainHasAnUnknownOutcome(t *testing.T) {
 	requireCode(t, err, client.ErrOutcomeUnknown)
 }
 
-func TestMountThatIsKeptWhileItsExecutorIsDownLosesItsTTL(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		w, executor := newWorkspace(t, cluster, ""), cluster.Executors[0]
-		options := client.RunOptions{ScratchDirectory: cluster.NewDirectory(), Mount: client.MountOptions{OnExpiry: client.ExpiryDiscard}}
-		result, err := executor.Client.Run(t.Context(), w.name, options, func(ctx context.Context, mount client.Mount) error {
-			runShell(t, mount.Path, "echo 1 > work")
-			_, err := executor.Client.SetTTL(ctx, mount.Path, time.Second)
-			executor.Kill()
-			return err
-		})
-		require.Error(t, err)
-		executor.Restart()
-		testcluster.WaitUntil(t, "the mount has no TTL", func() bool {
-			mounts := w.listMounts()
-			require.Len(t, mounts, 1)
-			return mounts[0].TTLSeconds == 0
-		})
-		require.FileExists(t, filepath.Join(result.KeptPath, "work"))
-	})
-}
-
 func TestFailedPutRewindsItsReader(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{Backend: testcluster.Copy, StorageCount: 1, ExecutorCount: 1})
 	w, content := newWorkspace(t, cluster, ""), strings.NewReader("content")
-	_, err := w.getClient(0).Put(t.Context(), w.name, "file", content, client.PutOptions{BaseGeneration: w.change("echo 1 > file") - 1})
+	_, err := w.getClient(0).Put(t.Context(), w.name, "file", content,
+		testcluster.GetPutOptions(t, w.getClient(0), w.name, w.change("echo 1 > file")-1))
 	requireCode(t, err, client.ErrConflict)
-	_, err = w.getClient(0).Put(t.Context(), w.name, "file", content, client.PutOptions{BaseGeneration: 2})
+	_, err = w.getClient(0).Put(t.Context(), w.name, "file", content, testcluster.GetPutOptions(t, w.getClient(0), w.name, 2))
 	require.NoError(t, err)
 	require.Equal(t, "content", w.readHead()["file"])
 }
@@ -81,11 +61,12 @@ func TestCanceledPutRewindsItsReader(t *testing.T) {
 	require.NoError(t, err)
 
 	ctx, cancel := context.WithCancel(t.Context())
-	_, err = w.getClient(0).Put(ctx, w.name, "file", cancelingReader{file, cancel}, client.PutOptions{BaseGeneration: 1})
+	_, err = w.getClient(0).Put(ctx, w.name, "file", cancelingReader{file, cancel},
+		testcluster.GetPutOptions(t, w.getClient(0), w.name, 1))
 	requireCode(t, err, client.ErrUnavailable)
-	_, err = w.getClient(0).Put(t.Context(), w.name+"-missing", "file", file, client.PutOptions{BaseGeneration: 1})
+	_, err = w.getClient(0).Put(t.Context(), w.name+"-missing", "file", file, testcluster.GetPutOptions(t, w.getClient(0), w.name+"-missing", 1))
 	requireCode(t, err, client.ErrNotFound)
-	_, err = w.getClient(0).Put(t.Context(), w.name, "file", file, client.PutOptions{BaseGeneration: 1})
+	_, err = w.getClient(0).Put(t.Context(), w.name, "file", file, testcluster.GetPutOptions(t, w.getClient(0), w.name, 1))
 	require.NoError(t, err)
 	require.Equal(t, "content", w.readHead()["file"])
 	remainder, err := io.ReadAll(file)

@@ -5,6 +5,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,7 +19,12 @@ import (
 
 // newClientWithoutReplies returns a client whose calls the executor completes, and whose connection then breaks.
 func newClientWithoutReplies(t *testing.T, cluster *testcluster.Cluster) *client.Client {
-	return newProxiedClient(t, cluster, func(*http.Response) error { return http.ErrAbortHandler })
+	return newProxiedClient(t, cluster, func(response *http.Response) error {
+		if strings.HasSuffix(response.Request.URL.Path, "/BeginCommit") && response.StatusCode == http.StatusOK {
+			return nil // Otherwise the client would send no commit.
+		}
+		return http.ErrAbortHandler
+	})
 }
 
 // newProxiedClient returns a client of the first executor, whose replies pass inspectReply. Its error breaks the connection.
@@ -24,8 +32,8 @@ func newProxiedClient(t *testing.T, cluster *testcluster.Cluster, inspectReply f
 	return client.New(startProxy(t, cluster, inspectReply))
 }
 
-// startProxy returns the socket path of newProxiedClient's proxy.
-func startProxy(t *testing.T, cluster *testcluster.Cluster, inspectReply func(*http.Response) error) string {
+// startProxy returns the socket path of newProxiedClient's proxy. It breaks the connection of a call in droppedMethods without forwarding it.
+func startProxy(t *testing.T, cluster *testcluster.Cluster, inspectReply func(*http.Response) error, droppedMethods ...string) string {
 	path := cluster.NewPath()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "unix", path)
 	require.NoError(t, err)
@@ -35,6 +43,9 @@ func startProxy(t *testing.T, cluster *testcluster.Cluster, inspectReply func(*h
 	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: &httputil.ReverseProxy{
 		Transport: transport,
 		Rewrite: func(request *httputil.ProxyRequest) {
+			if slices.Contains(droppedMethods, filepath.Base(request.In.URL.Path)) {
+				panic(http.ErrAbortHandler)
+			}
 			request.Out.URL.Scheme, request.Out.URL.Host = "http", "executor"
 		},
 		ModifyResponse: inspectReply,
@@ -46,6 +57,7 @@ func startProxy(t *testing.T, cluster *testcluster.Cluster, inspectReply func(*h
 }
 
 func TestLostReplyOfCommitToFork(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
 	lossyClient := newClientWithoutReplies(t, cluster)

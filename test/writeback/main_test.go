@@ -3,8 +3,7 @@ package writeback
 import (
 	"testing"
 
-	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/scenario"
 )
 
-// The namespace of a package that starts later would inherit these tests' mounts, and keep them through a simulated reboot.
-func TestMain(m *testing.M) { testcluster.RunInMountNamespace(m) }
+func TestMain(m *testing.M) { scenario.RunTests(m) }

@@ -63,7 +63,7 @@ var (
 )
 
 func TestMergeAndRebase(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, c := range mergeCases {
 			for _, operation := range []string{"commit", "rebase"} {
 				if operation == "commit" && c.options.Merge == client.MergeNone {
@@ -115,6 +115,7 @@ func TestMergeAndRebase(t *testing.T) {
 }
 
 func TestChangesAfterAMerge(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, "echo base > log; mkdir p")
 		r := w.mount(0, "echo ours1 >> log; mkdir p/__pycache__; echo 1 > p/__pycache__/m")
@@ -138,7 +139,7 @@ func TestChangesAfterAMerge(t *testing.T) {
 
 // TestRepeatedMergesKeepEveryLine compares the head with a model: the lines that accepted commits added and did not delete.
 func TestRepeatedMergesKeepEveryLine(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for seed := range uint64(*seedCount) {
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { checkRepeatedMerges(t, cluster, rand.New(rand.NewPCG(seed, 0))) })
 		}

@@ -32,7 +32,7 @@ func TestMovedFilesDoNotCountAgainstTheSizeLimit(t *testing.T) {
 	for _, path := range []string{mount.Path, resumed.Path} {
 		testcluster.RunTool(t, "cmp", source+"/moved", path+"/renamed")
 		require.NoError(t, os.WriteFile(path+"/fits", make([]byte, 1<<19), 0o644))
-		require.ErrorIs(t, os.WriteFile(path+"/beyond", make([]byte, 1<<20), 0o644), syscall.ENOSPC)
+		require.ErrorIs(t, os.WriteFile(path+"/beyond", make([]byte, 1<<20), 0o644), syscall.EDQUOT)
 	}
 }
 
@@ -60,7 +60,7 @@ func TestLinkedAndUpstreamDeletedFilesDoNotCountAgainstTheSizeLimit(t *testing.T
 	for _, path := range []string{mount.Path, resumed.Path} {
 		testcluster.RunTool(t, "cmp", source+"/moved", path+"/renamed")
 		testcluster.RunTool(t, "cmp", source+"/linked", path+"/link")
-		require.ErrorIs(t, os.WriteFile(path+"/beyond", make([]byte, 900<<10), 0o644), syscall.ENOSPC, "the copied file still counts")
+		require.ErrorIs(t, os.WriteFile(path+"/beyond", make([]byte, 900<<10), 0o644), syscall.EDQUOT, "the copied file still counts")
 	}
 }
 
@@ -79,6 +79,40 @@ func TestHolesAndHardLinksSurviveARebaseAndAResume(t *testing.T) {
 	options.Checkpoint = r.checkpoint()
 	for _, r := range []*run{r, w.mountWith(0, options)} {
 		require.Equal(t, expected, runShell(t, r.Path, listing))
-		require.ErrorIs(t, os.WriteFile(r.Path+"/beyond", make([]byte, 3<<20), 0o644), syscall.ENOSPC)
+		require.ErrorIs(t, os.WriteFile(r.Path+"/beyond", make([]byte, 3<<20), 0o644), syscall.EDQUOT)
 	}
+}
+
+func TestMovedDirectoriesDoNotCountAgainstTheSizeLimit(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Overlay})
+	w, options := newWorkspace(t, cluster, "mkdir packages; cd packages; seq 4000 | xargs mkdir"), client.MountOptions{SizeLimit: 1 << 20}
+	r := w.mountWith(0, options).execute("mv packages vendor")
+	w.change("echo 1 >other")
+	r.rebase(client.RebaseOptions{})
+	options.Checkpoint = r.checkpoint()
+	for _, r := range []*run{r, w.mountWith(0, options)} {
+		require.Equal(t, "4000\n", runShell(t, r.Path, "head -c 512K /dev/zero >fits; ls vendor | wc -l"))
+	}
+}
+
+func TestFullMountCanBeRebasedAndResumed(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Overlay})
+	w, options := newWorkspace(t, cluster, ""), client.MountOptions{SizeLimit: 256 << 10}
+	r := w.mountWith(0, options).execute("for i in $(seq 5000); do mkdir directory$i 2>/dev/null || exit 0; done; exit 1")
+	expected := runShell(t, r.Path, "ls -d directory*")
+	w.change("echo 1 >other")
+	r.rebase(client.RebaseOptions{})
+	options.Checkpoint = r.checkpoint()
+	for _, r := range []*run{r, w.mountWith(0, options)} {
+		require.Equal(t, expected, runShell(t, r.Path, "ls -d directory*"))
+	}
+}
+
+func TestLimitedMountAcceptsADirectWriteOfOneSector(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Overlay})
+	r := newWorkspace(t, cluster, "").mount(0, "dd if=/dev/zero of=journal bs=512 count=3 oflag=direct status=none")
+	require.Equal(t, "1536\n", runShell(t, r.Path, "dd if=journal bs=512 iflag=direct status=none | wc -c"))
 }

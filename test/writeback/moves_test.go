@@ -34,7 +34,7 @@ func TestMovedFileStaysSaved(t *testing.T) {
 	commitPath := func(path string) func(*workspace, *run) *run {
 		return func(w *workspace, r *run) *run {
 			w.change("echo 1 > other")
-			r.commit(client.CommitOptions{Paths: []string{path}})
+			r.commit(client.CommitOptions{Paths: []string{path}, Omit: []string{"x.bak"}})
 			return r
 		}
 	}
@@ -47,6 +47,7 @@ func TestMovedFileStaysSaved(t *testing.T) {
 		step           func(*workspace, *run) *run
 		second, target string
 	}{
+		"replaced by other content":    {"", nil, "echo x > t; mv t r; mv r build/r", "build/r"},
 		"edited beside a backup":       {"", nil, "sed -i.orig 1d r; mv r build/r", "build/r"},
 		"edited beside an excluded":    {"", nil, "sed -i.bak 1d r; mkdir old; mv r old/r", "old/r"},
 		"copied, edited and excluded":  {"", nil, "cp r s; echo x >> r; mkdir old; mv r old/r", "old/r"},
@@ -83,7 +84,11 @@ func TestMovedFileStaysSaved(t *testing.T) {
 				r = c.step(w, r)
 			}
 			w.change("echo 1 > last")
-			r.execute(c.second).commit(plain)
+			r.execute(c.second).commitSavingMoves(plain)
+			if strings.HasSuffix(c.second, "echo new > r") && !strings.HasPrefix(c.target, "build/") {
+				require.NotContains(t, w.readHead(), c.target, "a move whose source exists again is an overwrite")
+				r.commit(client.CommitOptions{Save: []string{c.target}})
+			}
 			requireSaved(w, r, name, c.target)
 		}
 	}
@@ -100,7 +105,7 @@ func TestMovedFileStaysSaved(t *testing.T) {
 }
 
 func TestConcurrentBuildsThatMoveFilesDoNotConflict(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const rotate = "mv build/output build/previous; echo $run > build/output"
 		for _, c := range [][2]string{
 			{"run=own; " + rotate, "run=upstream; " + rotate},
@@ -127,7 +132,7 @@ func TestConcurrentBuildsThatMoveFilesDoNotConflict(t *testing.T) {
 }
 
 func TestConcurrentBuildsThatKeepBackupsDoNotConflict(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const base, rotate = "mkdir build; echo 0 | tee notes build/output", "mv build/output build/previous; echo $run > build/output"
 		w := newWorkspace(t, cluster, base).setRules(moveRules)
 		r := w.mount(0, "echo 1 > notes; run=own; "+rotate)
@@ -145,7 +150,7 @@ func TestConcurrentBuildsThatKeepBackupsDoNotConflict(t *testing.T) {
 }
 
 func TestOmittedMoveOfAnOutputKeepsItsSource(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const base = "mkdir -p build/d; echo kept > build/d/a; echo r > r"
 		w := newWorkspace(t, cluster, base).setRules(moveRules)
 		r := w.mount(0, "mkdir dist; echo 1 > dist/output")
@@ -165,7 +170,7 @@ func TestOmittedMoveOfAnOutputKeepsItsSource(t *testing.T) {
 }
 
 func TestSameMoveOfADirectoryWithOutputsMerges(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, `mkdir -p p/build; echo 1 > p/source; printf '\0' > p/build/output`).setRules(moveRules)
 		r := w.mount(0, "mv p q")
 		w.change("mv p q")
@@ -175,7 +180,7 @@ func TestSameMoveOfADirectoryWithOutputsMerges(t *testing.T) {
 }
 
 func TestDeletedOutputDirectoryKeepsAFileThatUpstreamMovedThere(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, target := range []string{"p/build/r", "p/build/output"} {
 			start := func(script string) (*workspace, *run) {
 				w := newWorkspace(t, cluster, "mkdir -p p/build; seq 3 > r; echo 1 | tee p/build/output p/build/kept").setRules(moveRules)
@@ -204,10 +209,8 @@ type movedFile struct {
 	path string
 	// isOutput says that a commit has saved it at a regenerable path, so that its later changes may be omitted.
 	isOutput bool
-	// isReplaced says that an editor gave it a new inode, so that only its content identifies it.
-	isReplaced bool
-	// needsInode says that its content or its old path no longer shows the move.
-	needsInode bool
+	// isOverwritten says that one of its old paths exists again, so that no refusal protects it at an excluded path.
+	isOverwritten bool
 }
 
 // A moveHistory moves and edits saved files in one mount, between everything that can erase the evidence of a move.
@@ -223,7 +226,7 @@ type moveHistory struct {
 // TestRandomMovesLoseNoFile checks that the head ends with each saved file at its last path and with its last content.
 // One that a commit has saved as an output may keep an earlier path.
 func TestRandomMovesLoseNoFile(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for seed := range uint64(*seedCount) {
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { checkRandomMoves(t, cluster, rand.New(rand.NewPCG(seed, 2))) })
 		}
@@ -256,7 +259,7 @@ func checkRandomMoves(t *testing.T, cluster *testcluster.Cluster, random *rand.R
 		}
 	}
 	h.w.change("echo 1 > last")
-	h.r.commit(plain)
+	h.commit()
 	shown, head := h.r.readFiles(), h.w.readHead()
 	for _, file := range h.files {
 		if file.isOutput {
@@ -280,25 +283,21 @@ func (h *moveHistory) changeFile(step int, file *movedFile) {
 	switch action := h.random.IntN(8); {
 	case action == 0 && !file.isOutput:
 		h.execute("echo %d >> %s", step, file.path)
-	case action == 1 && !file.isOutput && !file.isReplaced:
+	case action == 1 && !file.isOutput:
 		h.execute("seq -f 'step %d line %%g' 40 > %s", step, file.path)
-		file.needsInode = true
-	case action == 2 && !file.isOutput && !file.needsInode:
+	case action == 2 && !file.isOutput:
 		h.execute("sed -i '1i step %d' %s", step, file.path)
-		file.isReplaced = true
 	case action == 3:
 		h.execute("mkdir -p dist old; echo %d | tee dist/scratch old/scratch scratch.bak; rm dist/scratch; echo %d > dist/output", step, step)
 	default:
 		name, source := fmt.Sprint("moved", step), file.path
 		targets := []string{name, name + ".bak", "old/d/" + name, "build/" + name, "dist/d/" + name, "later/" + name}
-		if !file.isReplaced {
-			targets = append(targets, fmt.Sprint("build/output", step))
-		}
+		targets = append(targets, fmt.Sprint("build/output", step))
 		file.path = targets[h.random.IntN(len(targets))]
 		h.execute("mkdir -p %s; mv %s %s", path.Dir(file.path), source, file.path)
-		if h.random.IntN(3) == 0 && !file.isReplaced {
+		if h.random.IntN(3) == 0 {
 			h.execute("echo new %d > %s", step, source)
-			file.needsInode = true
+			file.isOverwritten = true
 		}
 	}
 }
@@ -309,15 +308,12 @@ func (h *moveHistory) saveOrReplaceMount(step int) {
 	h.steps = append(h.steps, action)
 	switch action {
 	case "commit":
-		h.r.commit(plain)
+		h.commit()
 		for _, file := range h.files {
 			*file = movedFile{path: file.path, isOutput: file.isOutput || strings.HasPrefix(file.path, "build/") || strings.HasPrefix(file.path, "dist/")}
 		}
 	case "commit of a path":
-		h.r.commit(client.CommitOptions{Paths: []string{"src"}})
-		for _, file := range h.files {
-			file.needsInode = true
-		}
+		h.r.commitSavingMoves(client.CommitOptions{Paths: []string{"src"}})
 	case "resume":
 		h.r, h.canLive = h.w.migrate(h.r), false
 	case "new rule":
@@ -342,4 +338,37 @@ func (h *moveHistory) rebase(isLive bool) {
 		}
 		require.Equal(h.w.t, expected, after[file.path], file.path)
 	}
+}
+
+// commit passes --save for the excluded files that no refusal protects, and for those that one names.
+func (h *moveHistory) commit() {
+	var options client.CommitOptions
+	for _, file := range h.files {
+		if (file.isOverwritten || file.isOutput) && !strings.HasPrefix(file.path, "build/") && !strings.HasPrefix(file.path, "dist/") {
+			options.Save = append(options.Save, file.path)
+		}
+	}
+	h.r.commitSavingMoves(options)
+}
+
+func TestDeletedTargetOfAnExcludedMoveIsADeletion(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		const create = "mkdir -p d/e; echo 1 > d/e/a"
+		for script, target := range map[string]string{"rm old/e/a": "", "rm -r old/e": "", "touch old/e/b": "old/e/a", "mv old/e/a old/b": "old/b"} {
+			for _, rebases := range []bool{false, true} {
+				w := newWorkspace(t, cluster, create).setRules(moveRules)
+				r := w.mount(0, "mv d old")
+				if rebases {
+					w.change("echo 1 > upstream")
+					r.rebase(client.RebaseOptions{})
+				}
+				if r.execute(script); target != "" {
+					require.Contains(t, r.failCommit(plain, client.ErrInvalidArgument).Message, `moved to the excluded path "`+target, script)
+					continue
+				}
+				r.commit(plain)
+				require.NotContains(t, w.readHead(), "d/e/a")
+			}
+		}
+	})
 }

@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,7 @@ import (
 const twoDrafts = "mkdir p; echo A > p/a; echo B > p/b; touch -d 2020-01-01 p/a; touch -d 2020-01-02 p/b"
 
 func TestMovesOfDifferentFilesToOneNameConflict(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, c := range [][2]string{
 			{"mv p/a a", "mv p/b a"},
 			{"mv p/a a; echo x >> a", "mv p/b a"},
@@ -30,47 +31,49 @@ func TestMovesOfDifferentFilesToOneNameConflict(t *testing.T) {
 	})
 }
 
-func TestSameMoveOfADirectoryMergesWithSeveralEdits(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+func TestSameMoveOfADirectoryConflictsWithEdits(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const move, edit = "mv p q", "; sed -i s/$/x/ q/a q/b"
 		for _, c := range [][2]string{{move, move + edit}, {move + edit, move}} {
 			w := newWorkspace(t, cluster, twoDrafts)
 			r := w.mount(0, c[0])
 			w.change(c[1])
-			r.commit(text)
-			require.Equal(t, files{"q/a": "Ax\n", "q/b": "Bx\n"}, w.readHead(), c)
+			require.Equal(t, []string{"q/a", "q/b"}, listConflictPaths(r.failCommit(text, client.ErrConflict)), c)
+			require.Equal(t, []string{"p/a", "p/b"}, listConflictPaths(r.failCommit(union, client.ErrConflict)), c)
 		}
 	})
 }
 
 func TestMoveThatBothSidesEditedConflicts(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, c := range []struct {
-			options      client.CommitOptions
-			upstreamEdit string
-		}{{union, "echo redacted > b.log"}, {text, ": > b.log"}} {
+			options                client.CommitOptions
+			upstreamEdit, conflict string
+		}{{union, "echo redacted > b.log", "a.log"}, {text, ": > b.log", "b.log"}} {
 			w := newWorkspace(t, cluster, "echo secret > a.log")
 			r := w.mount(0, "mv a.log b.log; echo more >> b.log")
 			w.change("mv a.log b.log; " + c.upstreamEdit)
-			require.Equal(t, []string{"b.log"}, listConflictPaths(r.failCommit(c.options, client.ErrConflict)), c.upstreamEdit)
+			require.Equal(t, []string{c.conflict}, listConflictPaths(r.failCommit(c.options, client.ErrConflict)), c.upstreamEdit)
 		}
 	})
 }
 
-func TestCommitOfAMoveTargetAloneRepeatsNoLine(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+func TestCommitOfOneHalfOfAMoveRepeatsNoLine(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, "echo 1 > a.log")
 		r := w.mount(0, "mv a.log b.log")
 		w.change("mv a.log b.log; echo 2 >> b.log")
 		options := union
-		options.Paths = []string{"b.log"}
-		r.commit(options)
+		for _, path := range []string{"b.log", "a.log"} {
+			options.Paths = []string{path}
+			require.Equal(t, []string{"a.log"}, listConflictPaths(r.failCommit(options, client.ErrConflict)))
+		}
 		require.Equal(t, files{"b.log": "1\n2\n"}, w.readHead())
 	})
 }
 
 func TestTwoNewFilesConflictIfOneIsEmpty(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, c := range [][2]string{{"touch claim", "touch claim"}, {"touch claim", "echo 1 > claim"}, {"echo 1 > claim", "touch claim"}} {
 			w := newWorkspace(t, cluster, "echo 1 > other")
 			r := w.mount(0, c[0])
@@ -81,7 +84,7 @@ func TestTwoNewFilesConflictIfOneIsEmpty(t *testing.T) {
 }
 
 func TestChoicesCannotDropBothNamesOfAMovedFile(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const moveInside, moveOutside = "mv report old/report", "mv report final; rmdir old"
 		for _, c := range []struct {
 			own, upstream string
@@ -99,7 +102,7 @@ func TestChoicesCannotDropBothNamesOfAMovedFile(t *testing.T) {
 }
 
 func TestMoveConflictsIfOnlyOneSideDeletedTheOtherSource(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const moveA, moveB = "mv p/a final", "mv p/b final; rm p/a"
 		for _, c := range [][2]string{{moveA, moveB}, {moveB, moveA}, {moveA, moveB + "; echo x >> final"}} {
 			w := newWorkspace(t, cluster, twoDrafts)
@@ -111,7 +114,7 @@ func TestMoveConflictsIfOnlyOneSideDeletedTheOtherSource(t *testing.T) {
 }
 
 func TestMergeOfAMoveRestoresNoDeletedLine(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, c := range []struct{ base, own, upstream string }{
 			{"touch x y; echo secret > a; echo 1 > b", "mv a x; mv b y", "mv a x; mv b y; echo redacted > x; echo 2 > y"},
 			{"echo 1 > x; seq 3 > a", "mv a x", "mv a x; sed -i 2d x"},
@@ -125,18 +128,19 @@ func TestMergeOfAMoveRestoresNoDeletedLine(t *testing.T) {
 			w := newWorkspace(t, cluster, c.base)
 			r := w.mount(0, c.own)
 			w.change(c.upstream)
-			require.Contains(t, listConflictPaths(r.failCommit(union, client.ErrConflict)), "x", c)
+			conflicts := listConflictPaths(r.failCommit(union, client.ErrConflict))
+			require.True(t, slices.Contains(conflicts, "x") || slices.Contains(conflicts, "a"), c)
 		}
 	})
 }
 
 func TestCommonMoveOrDeletionBlocksTheUnionOfNewFiles(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, script := range []string{"mv todo done", "rm todo"} {
 			w := newWorkspace(t, cluster, "echo task > todo")
 			r := w.mount(0, script+"; echo own > memory.md")
 			w.change(script + "; echo upstream > memory.md")
-			expectedfailure.Run(t, "common-deletion-blocks-a-union", `^conflict on \["memory.md"\]$`, func() error {
+			expectedfailure.Run(t, "common-deletion-blocks-a-union", `^conflict on \["todo"\]$`, func() error {
 				if _, err := r.client.Commit(t.Context(), r.Path, union); err != nil {
 					return fmt.Errorf("conflict on %q", listConflictPaths(requireCode(t, err, client.ErrConflict)))
 				}
@@ -147,16 +151,27 @@ func TestCommonMoveOrDeletionBlocksTheUnionOfNewFiles(t *testing.T) {
 	})
 }
 
-func TestUnionInAnExistingFileRestoresARedactedLine(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+func TestChoiceForACommonDeletionAllowsTheUnion(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "echo task > todo; touch empty; mkdir __pycache__; echo 1 > __pycache__/a")
+		r := w.mount(0, "rm todo empty __pycache__/a; echo own > memory.md")
+		w.change("rm todo empty __pycache__/a; echo upstream > memory.md")
+		require.Contains(t, r.failCommit(union, client.ErrConflict).Message, "--theirs")
+		require.Equal(t, []string{"todo"}, listConflictPaths(r.failRebase(client.RebaseOptions{Merge: client.MergeUnion})))
+		r.rebase(client.RebaseOptions{Merge: client.MergeUnion, Theirs: []string{"todo"}})
+		r.commit(plain)
+		require.Equal(t, files{"memory.md": "upstream\nown\n", "__pycache__/": ""}, w.readHead())
+	})
+}
+
+func TestUnionInAnExistingFileRestoresNoRedactedLine(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, scriptFormat := range []string{"sed '%s' a > x; mv a done", "sed -i '%s' a; mv a x"} {
 			w := newWorkspace(t, cluster, "echo secret > a; touch -d 2020-01-01 a; touch -d 2020-01-02 x")
 			r := w.mount(0, fmt.Sprintf(scriptFormat, "s/$/ more/"))
 			w.change(fmt.Sprintf(scriptFormat, "s/secret/redacted/"))
 			r.failCommit(text, client.ErrConflict)
-			expectedfailure.Run(t, "union-in-an-existing-file-undoes-a-redaction", `"x":"redacted\\nsecret more\\n"`, func() error {
-				return w.checkCommitConflicts(r, union)
-			})
+			require.Equal(t, []string{"a"}, listConflictPaths(r.failCommit(union, client.ErrConflict)))
 		}
 	})
 }

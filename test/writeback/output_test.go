@@ -13,6 +13,7 @@ import (
 )
 
 func TestCommandEndsWhileBothOutputsAreBlocked(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{Backend: testcluster.Copy, StorageCount: 1, ExecutorCount: 1})
 	w := newWorkspace(t, cluster, "echo 1 > a")

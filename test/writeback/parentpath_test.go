@@ -8,7 +8,7 @@ import (
 )
 
 func TestPreconditionResolvesParentsAfterLinks(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, "mkdir -p releases/v1; echo 1 | tee releases/config releases/other input > other; ln -s releases/v1 current")
 		r := w.mount(0, "mkdir output; echo 1 > output/a")
 		w.change("echo 2 | tee releases/config input > other")

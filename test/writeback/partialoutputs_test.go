@@ -10,7 +10,7 @@ import (
 )
 
 func TestOutputCommittedWithoutItsInputIsStale(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const base = `mkdir -p p/build; echo 1 | tee input notes out; touch -d 2020-01-01 input out; printf 'out: input\n\tcp input out\n' >Makefile`
 		for _, c := range []struct {
 			script, output string

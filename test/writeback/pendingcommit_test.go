@@ -15,6 +15,7 @@ import (
 )
 
 func TestInterruptedUnmountReleasesAMountWithAPendingCommit(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
 	executor := cluster.Executors[0]
@@ -43,13 +44,14 @@ func TestInterruptedUnmountReleasesAMountWithAPendingCommit(t *testing.T) {
 	cluster.Storage[0].Resume()
 	_, err = r.client.Checkpoint(t.Context(), r.Path, client.CheckpointOptions{})
 	require.NoError(t, err)
-	r.rebase(client.RebaseOptions{})
+	r.failRebaseOfRequest(client.RebaseOptions{})
 	require.EqualValues(t, 2, r.commit(plain).Generation)
 	require.Len(t, w.readLog(), 2)
 }
 
 // Whether the entry survives depends on the next election, so both outcomes are right. Every call must give the same one.
 func TestCommitThatOnlyTheLeaderAppendedHasOneResult(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	for name, stopLeader := range map[string]func(*testcluster.Node){
 		"the leader stays":          func(*testcluster.Node) {},
@@ -108,6 +110,7 @@ func (r *run) listChangesOnceResolved() []client.Change {
 }
 
 func TestRunWithTheKeyOfAPendingCommitGivesAFinalAnswer(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
 	w, r := mountWithPendingCommit(t, cluster)

@@ -38,7 +38,7 @@ func TestRebasedMountPinsItsCommits(t *testing.T) {
 
 func TestRepeatOfAPurgedRestoreIsReplayed(t *testing.T) {
 	t.Parallel()
-	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), "touch a")
+	w := newWorkspace(t, testcluster.GetShared(t, ""), "touch a")
 	w.change("touch b")
 	options := client.RestoreOptions{RequestID: "restore"}
 	restored, err := w.getClient(0).Restore(t.Context(), w.name, 1, options)

@@ -11,7 +11,7 @@ import (
 
 func TestPreconditionCoversNewLinksAndDatabaseLogs(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{})
+	cluster := testcluster.GetShared(t, "")
 	const base = `mkdir -p v2/d plugins/a; echo 1 | tee v2/d/flag v2/x.toml plugins/a/x.toml; printf 'SQLite format 3\0' >state; truncate -s 4096 state`
 	for _, c := range []struct{ path, theirs, conflict string }{
 		{"current/d/flag", "ln -s v2 current", "current/d/flag"}, {"current/d/flag", "mkdir -p current/d; touch current/d/other", ""},
@@ -57,7 +57,8 @@ func TestGlobPreconditionWithMetacharactersInFileNames(t *testing.T) {
 		{"mkdir 'app/*'", "app/*", "", "echo 1 >app/i/page.tsx", "app/i"},
 		{"", "app/i/*.tsx", "touch 'app/i/*.tsx'", "echo 1 >app/i/page.tsx", "app/i/page.tsx"},
 		{"mkdir 'app/*'; touch target; ln -s ../../target 'app/*/[p]age.tsx'", "app/*/[p]age.tsx", "", "echo 1 >target", "target"},
-		{"install -D /dev/null 'app/[id]/page.tsx'", "app/[id]/page.tsx", "", "echo 1 >app/i/page.tsx", ""},
+		{"install -D /dev/null 'app/[id]/page.tsx'", "app/[id]/page.tsx", "", "echo 1 >app/i/page.tsx", "app/i/page.tsx"},
+		{"install -D /dev/null 'app/[id]/page.tsx'", "app/[id]/page.tsx", "", "echo 1 >'app/[id]/page.tsx'", "app/[id]/page.tsx"},
 		{"touch 'app/*['", "app/*[", "", "echo 1 >'app/*['", "app/*["},
 		{"", "new/*/[id]", "install -D /dev/null 'new/*/[id]'", "touch other", ""},
 	} {

@@ -16,7 +16,7 @@ func TestReadersOfLevelDBDoNotConflict(t *testing.T) {
 	useDatabase := func(statements string) string {
 		return `/usr/bin/python3 -c "import plyvel; db = plyvel.DB('db', create_if_missing=True); ` + statements + `; db.close()"`
 	}
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, useDatabase("db.put(b'a', b'1' * 100000)"))
 		writer := w.mount(1, useDatabase("db.put(b'a', b'2')"))
 		for range 2 {
@@ -51,7 +51,7 @@ func TestReadersOfPostgreSQLDoNotConflict(t *testing.T) {
 	execute := func(statements ...string) string {
 		return "printf '%s\\n' \"" + strings.Join(statements, `" "`) + "\" | " + prefix + "/postgres --single -F -c exit_on_error=true -D db postgres"
 	}
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, "")
 		mount := func(script string) *run {
 			return w.mountWith(0, client.MountOptions{Owner: &client.Owner{UID: 65534, GID: 65534}}).execute(script)

@@ -17,6 +17,7 @@ import (
 )
 
 func TestLogIsFinalForTheQueuedCommitOfALostExecutor(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
 	w := newWorkspace(t, cluster, "")

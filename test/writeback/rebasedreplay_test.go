@@ -8,13 +8,12 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/executor/cgroup"
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
 func TestResumedRepeatKeepsCheckpointedChanges(t *testing.T) {
 	step := client.CommitOptions{RequestID: "step"}
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for name, script := range map[string]string{"files": "echo 2 >> log", "directories": "mkdir inbox; rmdir report"} {
 			for _, rebasedMount := range []string{"original", "resumed"} {
 				t.Run(name+"/rebase of "+rebasedMount, func(t *testing.T) {
@@ -52,7 +51,7 @@ func TestResumedRepeatKeepsCheckpointedChanges(t *testing.T) {
 func TestResumedRepeatCommitsNoPartOfAReplay(t *testing.T) {
 	const moveIntoDirectory = "mv report old; mkdir report; mv old report/v1"
 	step := client.CommitOptions{RequestID: "step"}
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for name, c := range map[string]struct {
 			checkpointedScript, resumedScript string
 			isRebased, isRefused              bool
@@ -86,7 +85,7 @@ func TestResumedRepeatCommitsNoPartOfAReplay(t *testing.T) {
 func TestCheckpointedDirectoryChangeIsSkippedIfTheHeadHasIt(t *testing.T) {
 	const stepScript = "echo 1 > step1"
 	step := client.CommitOptions{RequestID: "step"}
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for name, script := range map[string]string{
 			"created": "mkdir -p out/nested", "deleted": "rm -r report", "mode": "chmod 700 report", "replaced": "rm -r report; echo 1 > report",
 		} {
@@ -96,7 +95,8 @@ func TestCheckpointedDirectoryChangeIsSkippedIfTheHeadHasIt(t *testing.T) {
 				resumed := w.resume(1, original.checkpoint())
 				original.execute(stepScript).commit(step)
 				require.True(t, resumed.execute(stepScript).commit(step).Replayed)
-				require.True(t, resumed.execute("echo 2 > step2").commit(skipReplayed).Changed)
+				resumed.execute("echo 2 > step2").failCommit(skipReplayed, client.ErrSuperseded)
+				require.True(t, resumed.commit(client.CommitOptions{ReplayedChanges: client.ReplayedSkip, AcceptSuperseded: true}).Changed)
 				require.Equal(t, resumed.readFiles(), w.readHead())
 				require.Empty(t, resumed.listChanges())
 			})
@@ -106,7 +106,7 @@ func TestCheckpointedDirectoryChangeIsSkippedIfTheHeadHasIt(t *testing.T) {
 
 func TestMergeConflictWithAnAppliedKeyIsReplayed(t *testing.T) {
 	step := client.CommitOptions{RequestID: "step", Merge: client.MergeText}
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, isCheckpointed := range []bool{false, true} {
 			t.Run(fmt.Sprint("isCheckpointed=", isCheckpointed), func(t *testing.T) {
 				w := newWorkspace(t, cluster, "seq 9 > state")
@@ -120,7 +120,9 @@ func TestMergeConflictWithAnAppliedKeyIsReplayed(t *testing.T) {
 					second.execute("sed -i 9s/$/d/ state")
 				}
 				generation := first.commit(step).Generation
-				second.failCommit(client.CommitOptions{RequestID: "unused", Merge: client.MergeText}, client.ErrConflict)
+				if !isCheckpointed { // A copy would be fenced.
+					second.failCommit(client.CommitOptions{RequestID: "unused", Merge: client.MergeText}, client.ErrConflict)
+				}
 				result := second.commit(step)
 				require.True(t, result.Replayed)
 				require.Equal(t, generation, result.Generation)
@@ -130,10 +132,10 @@ func TestMergeConflictWithAnAppliedKeyIsReplayed(t *testing.T) {
 	})
 }
 
-func TestMergingRebaseKeepsAReplayedChangeSkippable(t *testing.T) {
+func TestRebaseDoesNotMergeAReplayedChange(t *testing.T) {
 	const appendCharge = "echo charge >> log"
 	step := client.CommitOptions{RequestID: "step"}
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, c := range []struct{ isLive, isSkipped bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 			t.Run(fmt.Sprintf("isLive=%t,isSkipped=%t", c.isLive, c.isSkipped), func(t *testing.T) {
 				var options client.MountOptions
@@ -147,7 +149,8 @@ func TestMergingRebaseKeepsAReplayedChangeSkippable(t *testing.T) {
 				if c.isSkipped {
 					r.commit(skipReplayed)
 				}
-				r.rebase(client.RebaseOptions{Merge: client.MergeUnion, Live: c.isLive})
+				require.Equal(t, []string{"log"}, listConflictPaths(r.failRebase(client.RebaseOptions{Merge: client.MergeUnion, Live: c.isLive})))
+				require.Equal(t, files{"log": "base\ncharge\n"}, r.readFiles())
 				r.execute("echo 1 > output").commit(skipReplayed)
 				require.Equal(t, files{"log": "base\ncharge\n", "output": "1\n"}, w.readHead())
 				require.Empty(t, r.listChanges())
@@ -157,38 +160,21 @@ func TestMergingRebaseKeepsAReplayedChangeSkippable(t *testing.T) {
 	})
 }
 
-func TestSkippedReplayIsSavedWholeAfterAMergingRebase(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+func TestSkippedReplayIsSavedWholeAfterARefusedRebase(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w, step := newWorkspace(t, cluster, "echo confirmed > inbox; echo base > archive"), client.CommitOptions{RequestID: "step"}
 		r := w.mount(0, "cat inbox >> archive; rm inbox")
 		w.mount(1, "echo 1 >> archive").commit(step)
 		require.True(t, r.commit(step).Replayed)
 		r.commit(skipReplayed)
-		r.rebase(client.RebaseOptions{Merge: client.MergeUnion})
-		r.commit(saveReplayed)
+		r.failRebase(client.RebaseOptions{Merge: client.MergeUnion})
+		r.commit(client.CommitOptions{ReplayedChanges: client.ReplayedSave, Merge: client.MergeUnion})
 		require.Equal(t, files{"archive": "base\n1\nconfirmed\n"}, w.readHead())
 	})
 }
 
-func TestMergingRebaseDoublesASkippedChangeInTheMount(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		w, step := newWorkspace(t, cluster, "echo base > log"), client.CommitOptions{RequestID: "step"}
-		r := w.mount(0, "echo charge >> log")
-		w.mount(1, "echo charge >> log").commit(step)
-		require.True(t, r.commit(step).Replayed)
-		r.commit(skipReplayed)
-		r.rebase(client.RebaseOptions{Merge: client.MergeUnion})
-		expectedfailure.Run(t, "rebase-ended-the-skip-of-a-replayed-change", `the mount's log is "base\\ncharge\\ncharge\\n"`, func() error {
-			if content := r.readFiles()["log"]; content != "base\ncharge\n" {
-				return fmt.Errorf("the mount's log is %q", content)
-			}
-			return nil
-		})
-	})
-}
-
-func TestResumedRepeatRefusesACheckpointedChangeAfterALiveMerge(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+func TestResumedRepeatKeepsACheckpointedChangeAfterALiveMerge(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w, step := newWorkspace(t, cluster, "echo 0 > log"), client.CommitOptions{RequestID: "step"}
 		original := w.mount(0, "echo 1 >> log")
 		original.commit(step)
@@ -198,13 +184,7 @@ func TestResumedRepeatRefusesACheckpointedChangeAfterALiveMerge(t *testing.T) {
 		w.change("echo upstream >> log")
 		resumed.rebase(client.RebaseOptions{Live: true, Merge: client.MergeUnion})
 		require.True(t, resumed.commit(step).Replayed)
-		expectedfailure.Run(t, "resumed-repeat-marked-checkpointed-work", `a change of "log" .* may repeat that work`, func() error {
-			if _, err := resumed.client.Commit(t.Context(), resumed.Path, skipReplayed); err != nil {
-				requireCode(t, err, client.ErrAlreadyExists)
-				return err
-			}
-			require.Equal(t, files{"log": "0\n1\nupstream\n2\n"}, w.readHead())
-			return nil
-		})
+		resumed.commit(skipReplayed)
+		require.Equal(t, files{"log": "0\n1\nupstream\n2\n"}, w.readHead())
 	})
 }

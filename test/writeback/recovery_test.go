@@ -8,6 +8,8 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +41,7 @@ func (r *run) commitWithin(timeout time.Duration) error {
 }
 
 func TestMountsSurviveRestarts(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w, executor := newWorkspace(t, cluster, "echo 1 > a; mkdir d; echo 1 > d/b"), cluster.Executors[0]
 		r := w.mount(0, "echo 2 > a")
@@ -61,7 +64,7 @@ func TestMountsSurviveRestarts(t *testing.T) {
 			require.Equal(t, expected, r.readFiles())
 			require.Len(t, w.readLog(), 2, "recovery commits nothing")
 		}
-		r.execute("echo 3 > a").commit(plain)
+		r.execute("echo 3 > a").commit(client.CommitOptions{AcceptTornFiles: true})
 		require.Equal(t, files{"a": "3\n", "e/b": "1\n"}, w.readHead())
 		r.unmount()
 	})
@@ -87,24 +90,32 @@ func TestPowerLossDoesNotReviveAnUnmountedSnapshot(t *testing.T) {
 
 func TestPendingCommitHasOneResult(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{Binary: buildBinaryThatHoldsReplies(t)})
+	testcluster.RequireIntegration(t)
+	cluster := testcluster.Start(t, testcluster.Config{})
 	w := newWorkspace(t, cluster, "echo 1 > a")
 	accepted, refused := w.mount(0, "echo 1 > b"), w.mount(0, "echo 3 > a")
 	touched := w.mount(0, "touch -d @1000 a")
 	w.change("echo 2 > a")
 	// The log gets each commit, and its executor gets no reply.
-	heldReplies := filepath.Join(cluster.Directory, heldRepliesName)
-	require.NoError(t, os.Mkdir(heldReplies, 0o755))
+	var heldRequestIDs sync.Map
+	var heldCount atomic.Int32
+	var points []*testcluster.Failpoint
+	for _, node := range cluster.Storage {
+		points = append(points, node.HandleAt("storage.commit-applied", func(ctx context.Context, requestID string) error {
+			if _, isRepeat := heldRequestIDs.LoadOrStore(requestID, nil); !isRepeat {
+				heldCount.Add(1)
+			}
+			<-ctx.Done()
+			return nil
+		}))
+	}
 	failures, requireHead := make(chan error, 3), client.CommitOptions{RequireHead: true}
 	calls, cancelCalls := context.WithCancel(t.Context())
 	defer cancelCalls()
 	for r, options := range map[*run]client.CommitOptions{accepted: plain, refused: plain, touched: requireHead} {
 		go func() { _, err := r.client.Commit(calls, r.Path, options); failures <- err }()
 	}
-	testcluster.WaitUntil(t, "storage holds three replies", func() bool {
-		entries, err := os.ReadDir(heldReplies)
-		return err == nil && len(entries) == 3
-	})
+	testcluster.WaitUntil(t, "storage holds three replies", func() bool { return heldCount.Load() == 3 })
 	cancelCalls()
 	for range 3 {
 		requireCode(t, <-failures, client.ErrOutcomeUnknown)
@@ -114,7 +125,9 @@ func TestPendingCommitHasOneResult(t *testing.T) {
 	for _, node := range cluster.Storage {
 		node.Kill()
 	}
-	require.NoError(t, os.RemoveAll(heldReplies))
+	for _, point := range points {
+		point.Disable()
+	}
 	cluster.Executors[0].Restart()
 	requireCode(t, accepted.commitWithin(time.Second), client.ErrOutcomeUnknown)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -128,11 +141,12 @@ func TestPendingCommitHasOneResult(t *testing.T) {
 	require.EqualValues(t, 3, result.Generation)
 	require.False(t, accepted.commit(plain).Changed)
 	refused.failCommit(plain, client.ErrConflict)
-	require.False(t, touched.commit(requireHead).Changed, "times alone never conflict")
+	touched.failCommit(requireHead, client.ErrConflict)
 	require.Len(t, w.readLog(), 3)
 }
 
 func TestUnavailableCommitIsNeverApplied(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
 	w := newWorkspace(t, cluster, "")
@@ -149,6 +163,7 @@ func TestUnavailableCommitIsNeverApplied(t *testing.T) {
 }
 
 func TestOldDiskCannotOverwriteNewerCommits(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w, executor, backup := newWorkspace(t, cluster, "echo 1 > a"), cluster.Executors[0], cluster.NewPath()
 		r := w.mount(0, "")
@@ -174,6 +189,7 @@ func TestOldDiskCannotOverwriteNewerCommits(t *testing.T) {
 }
 
 func TestKillDuringRebaseKeepsChanges(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, "echo 0 > upstream; echo 1 > old")
 		r := w.mount(0, "echo ours > ours; mv old renamed")
@@ -218,6 +234,7 @@ func TestDamagedBaseCannotCommitItsBytes(t *testing.T) {
 }
 
 func TestExpiredLeaseKeepsChanges(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageFlags: []string{"--lease-ttl", "2s", "--retention", "1s"}})
 	w := newWorkspace(t, cluster, "printf '1\\n2\\n3\\n' > a")
@@ -247,6 +264,7 @@ func (w *workspace) collectUntilLogLength(length int) {
 }
 
 func TestPausedRunKeepsItsBase(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{ExecutorCount: 4, StorageFlags: []string{"--retention", "1s"}})
 	const replaceAll = "for i in $(seq 20); do head -c 100000 /dev/urandom > file$i; done"

@@ -60,7 +60,8 @@ func testPutOfRegenerablePath(t *testing.T, cluster *testcluster.Cluster) {
 	w := newWorkspace(t, cluster, "mkdir build; echo 1 > build/a").setRules(regenerableBuild)
 	w.change("echo 2 > build/a")
 	putFile := func(path string) error {
-		_, err := w.getClient(0).Put(t.Context(), w.name, path, strings.NewReader("3\n"), client.PutOptions{BaseGeneration: 1})
+		_, err := w.getClient(0).Put(t.Context(), w.name, path, strings.NewReader("3\n"),
+			testcluster.GetPutOptions(t, w.getClient(0), w.name, 1))
 		return err
 	}
 	requireCode(t, putFile("build/a"), client.ErrConflict)
@@ -84,7 +85,7 @@ func testOtherMovesToRegenerablePaths(t *testing.T, cluster *testcluster.Cluster
 		step                   func(*run)
 	}{
 		{"mv results build/rotated; echo new > results", "build/rotated", original, func(*run) {}},
-		{"cp results build; rm results", "build/results", original, func(*run) {}},
+		{"cp results build; rm results", "build/results", "old\n", func(*run) {}},
 		{"mv results build/final; seq 99 > build/final", "build/final", runShell(t, "/", "seq 99"), func(*run) {}},
 		{"mv index build/old", "build/old/a", "a\n", func(*run) {}},
 		{"echo 4 >> results; mv results build/results", "build/results", original + "4\n", func(*run) {}},

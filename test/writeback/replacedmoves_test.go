@@ -36,23 +36,23 @@ func TestOnlyMovedFilesAreSavedAtCoveredPaths(t *testing.T) {
 	for name, c := range map[string]struct{ script, expected string }{
 		"replaced by equal content":       {"sed -i s/nomatch/y/ r; mv r old/r", "old/r"},
 		"equal content and another name":  {"sed -i s/nomatch/y/ r; mv r old/z", "old/z"},
-		"copied and deleted":              {"cp r old/r; rm r", "old/r"},
+		"copied and deleted":              {"cp r old/r; rm r", ""},
 		"two similar files":               {replaceBoth + "mv r q old", "old/q old/r"},
 		"two similar files renamed":       {replaceBoth + "mv r old/a; mv q old/b", "old/a old/b"},
 		"two similar outputs":             {replaceBoth + "mv r q build", "build/q build/r"},
 		"one of two keeps its name":       {"sed -i 5,9d q; sed -i 5d r; mv r old/r; mv q old/z", "old/r old/z"},
 		"similar file renamed":            {"sed -i 5d r q; mv q s; mv r old/z", "old/z"},
-		"excluded copy":                   {"sed 5d r > old/a; sed -i 5,9d r; mv r old/b", "old/a old/b"},
-		"backup of the last edit":         {"sed -i '$a draft' r; sed -i.bak s/draft/final/ r; mv r old/z", "old/z r.bak"},
-		"derived file with the stem":      {"sed -i '$a draft' r; sed 1,5d r > old/r.html; cp r old/r.txt; echo x >> r; mv r build", "build/r old/r.html old/r.txt"},
-		"equal copy with the name":        {"cp r old/r; sed -i 5d r; mv r old/z", "old/r old/z"},
-		"edited copy with the name":       {"sed 5,9d r > old/r; sed -i 5d r; mv r old/z", "old/r old/z"},
-		"replaced and linked":             {"sed -i 5d r; ln r old/a; mv r old/b", "old/a old/b"},
-		"restored":                        {rotate, "old/r"},
-		"restored with its time":          {rotateWithTime, "old/r"},
-		"restored before the edit":        {"mv r build/r; cp -p build/r r; echo x > build/r", "build/r"},
-		"rotated empty log":               {"echo x >> log; mv log old/log; : > log", "old/log"},
-		"rotated empty log with its time": {"echo x >> log; mv log old/log; touch -d 2020-01-01 log", "old/log"},
+		"excluded copy":                   {"sed 5d r > old/a; sed -i 5,9d r; mv r old/b", "old/b"},
+		"backup of the last edit":         {"sed -i '$a draft' r; sed -i.bak s/draft/final/ r; mv r old/z", "old/z"},
+		"derived file with the stem":      {"sed -i '$a draft' r; sed 1,5d r > old/r.html; cp r old/r.txt; echo x >> r; mv r build", "build/r"},
+		"equal copy with the name":        {"cp r old/r; sed -i 5d r; mv r old/z", "old/z"},
+		"edited copy with the name":       {"sed 5,9d r > old/r; sed -i 5d r; mv r old/z", "old/z"},
+		"replaced and linked":             {"sed -i 5d r; ln r old/a; mv r old/b", "old/b"},
+		"restored":                        {rotate, ""},
+		"restored with its time":          {rotateWithTime, ""},
+		"restored before the edit":        {"mv r build/r; cp -p build/r r; echo x > build/r", ""},
+		"rotated empty log":               {"echo x >> log; mv log old/log; : > log", ""},
+		"rotated empty log with its time": {"echo x >> log; mv log old/log; touch -d 2020-01-01 log", ""},
 
 		"copy of a file that stays":      {"cp r old/r; sed -i s/nomatch/y/ r", ""},
 		"derived from a file that stays": {"sed s/50/secret/ r > old/r; sed -i s/nomatch/y/ r", ""},
@@ -66,15 +66,15 @@ func TestOnlyMovedFilesAreSavedAtCoveredPaths(t *testing.T) {
 		"derived from an appended file":  {"echo x >> r; mv r old/z; (cat old/z; echo secret) > old/a", "old/z"},
 		"derived before a rename":        {"(cat r; echo secret) > old/r; cp r r.bak; sed -i 1d r; mv r s", ""},
 		"link to a restored file":        {"ln r old/r; ln r build/r; sed -i s/nomatch/y/ r", ""},
-		"namesakes of a deleted file":    {"for d in a b c; do mkdir old/$d; cp r old/$d; done; rm r", "old/a/r"},
+		"namesakes of a deleted file":    {"for d in a b c; do mkdir old/$d; cp r old/$d; done; rm r", ""},
 		"copy of a copied file":          {"cp r s; cp r old/r; rm r", ""},
-		"output rebuilt alike":           {"mv build/output build/previous; echo 1 | tee build/output > n", ""},
+		"output rebuilt alike":           {"mv build/output build/previous; echo 1 | tee build/output > n", "build/previous"},
 	} {
 		tests[name] = func(t *testing.T, cluster *testcluster.Cluster) {
 			w := newWorkspace(t, cluster, similarFilesScript).setRules(moveRules)
 			r := w.mount(0, "mkdir old; echo secret > old/secret; "+c.script)
 			w.change("echo 1 > other")
-			r.commit(plain)
+			r.commitSavingMoves(plain)
 			requireCoveredPaths(w, r, c.expected)
 			r.unmount()
 		}
@@ -95,7 +95,7 @@ func TestOnlyMovedFilesAreSavedAtCoveredPaths(t *testing.T) {
 				w := newWorkspace(t, cluster, similarFilesScript).setRules(moveRules)
 				r := step(w, w.mount(0, "mkdir old; "+script))
 				r.execute("mv r old/second; echo y > old/second; seq 99 > r").commit(plain)
-				requireCoveredPaths(w, r, "old/r old/second")
+				requireCoveredPaths(w, r, "")
 			}
 		}
 	}
@@ -103,19 +103,19 @@ func TestOnlyMovedFilesAreSavedAtCoveredPaths(t *testing.T) {
 }
 
 func TestManyReplacedFilesOfOneNameAreSaved(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, "for i in $(seq 70); do mkdir $i; seq -f \"$i %g\" 9 | tee $i/result > part.$i; done").setRules(moveRules)
 		r := w.mount(0, "sed -i 1d */result part.*; for i in $(seq 70); do mkdir -p old/$i; mv $i/result old/$i; rmdir $i; done; mv part.* old")
-		r.commit(plain)
+		r.commitSavingMoves(plain)
 		require.Equal(t, r.readFiles(), w.readHead())
 	})
 }
 
 func TestExcludedCopyOfALargeCopiedFileIsNotSaved(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, "seq 99999 > r; touch -d 2020-01-01 r").setRules(moveRules)
 		r := w.mount(0, "mkdir old; cp r s; cp r old/r; rm r")
-		r.commit(plain)
+		r.commitSavingMoves(plain)
 		requireCoveredPaths(w, r, "")
 	})
 }
@@ -126,14 +126,14 @@ func TestReplacedFileIsSavedBesideASimilarFileOfItsName(t *testing.T) {
 	for name, c := range map[string]struct{ script, expected string }{
 		"both moved":                       {"mv dev/r old/dev; mv prod/r old/prod", "old/dev/r old/prod/r"},
 		"both moved to other directories":  {"mv dev/r old/a; mv prod/r old/b", "old/a/r old/b/r"},
-		"both moved and one copied":        {"sed 1,30d dev/r > old/copy; mv dev/r old/a; mv prod/r old/b", "old/a/r old/b/r old/copy"},
+		"both moved and one copied":        {"sed 1,30d dev/r > old/copy; mv dev/r old/a; mv prod/r old/b", "old/a/r old/b/r"},
 		"other moved to an uncovered path": {"mv dev/r r; mv prod/r old/b", "old/b/r"},
-		"other copied":                     {"cp dev/r old/dev; mv prod/r old/prod", "old/dev/r old/prod/r"},
+		"other copied":                     {"cp dev/r old/dev; mv prod/r old/prod", "old/prod/r"},
 	} {
 		tests[name] = func(t *testing.T, cluster *testcluster.Cluster) {
 			w := newWorkspace(t, cluster, base).setRules(moveRules)
 			r := w.mount(0, "mkdir -p old/a old/b old/dev old/prod; sed -i /x/d dev/r prod/r; "+c.script)
-			r.commit(plain)
+			r.commitSavingMoves(plain)
 			requireCoveredPaths(w, r, c.expected)
 		}
 	}

@@ -124,7 +124,7 @@ func TestRunKeepsThePreconditionsOfAnInterruptedCommit(t *testing.T) {
 
 func TestReplayDoesNotRefuseNewWork(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{})
+	cluster := testcluster.GetShared(t, "")
 	job := client.CommitOptions{RequestID: "job"}
 	// replayScript returns a mount in which the changes of script are replayed.
 	replayScript := func(w *workspace, script string) *run {

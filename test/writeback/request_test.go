@@ -17,6 +17,7 @@ import (
 )
 
 func TestForgottenCommitRefusesTheMount(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w, executor, backup := newWorkspace(t, cluster, "echo 1 > input"), cluster.Executors[0], cluster.NewPath()
 		r := w.mount(0, "echo 1 > first")
@@ -82,6 +83,7 @@ func commitNearTimeout(w *workspace, getOptions func(name string) client.CommitO
 }
 
 func TestCommitNearItsTimeout(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
 	t.Run("is reported once", func(t *testing.T) {
@@ -118,7 +120,7 @@ func TestCommitNearItsTimeout(t *testing.T) {
 }
 
 func TestKeyedRunWithoutChangesExecutesOnce(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w, executionCount := newWorkspace(t, cluster, "echo 1 > input"), 0
 		options := client.RunOptions{ScratchDirectory: cluster.NewDirectory(), Commit: client.CommitOptions{RequestID: "check"}}
 		for executorIndex := range 2 {

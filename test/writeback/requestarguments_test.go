@@ -37,7 +37,8 @@ func TestRequestIDWithOtherArgumentsIsRefused(t *testing.T) {
 	t.Run("put", func(t *testing.T) {
 		w := newWorkspace(t, cluster, "")
 		putFile := func(path string) error {
-			_, err := executor.Put(t.Context(), w.name, path, strings.NewReader("1"), client.PutOptions{BaseGeneration: 1, RequestID: "key"})
+			_, err := executor.Put(t.Context(), w.name, path, strings.NewReader("1"),
+				client.PutOptions{BaseGeneration: 1, GenerationID: testcluster.GetGenerationID(t, executor, w.name, 1), RequestID: "key"})
 			return err
 		}
 		require.NoError(t, putFile("a"))

@@ -24,6 +24,7 @@ func waitForReservations(t *testing.T, cluster *testcluster.Cluster, count float
 }
 
 func TestQueuedMergeDelaysNoOtherPath(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
 	w := newWorkspace(t, cluster, "touch hot log")
@@ -51,7 +52,7 @@ func TestQueuedMergeDelaysNoOtherPath(t *testing.T) {
 
 func TestRestoreEndsBesideStagedCommits(t *testing.T) {
 	t.Parallel()
-	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), "mkdir d 0; seq -f d/%g 6000 | xargs touch; seq -f 0/%g 520 | xargs touch")
+	w := newWorkspace(t, testcluster.GetShared(t, ""), "mkdir d 0; seq -f d/%g 6000 | xargs touch; seq -f 0/%g 520 | xargs touch")
 	w.change("rm -r d")
 	writer := w.mount(1, "")
 	var isDone atomic.Bool
@@ -79,9 +80,10 @@ func TestRestoreEndsBesideStagedCommits(t *testing.T) {
 }
 
 func TestTimeoutOfACallDoesNotEndTheWaitOfARerun(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	const timeout = 30 * time.Second
-	cluster := testcluster.Start(t, testcluster.Config{})
+	cluster := testcluster.GetShared(t, "")
 	w := newWorkspace(t, cluster, "touch hot")
 	var isReleased atomic.Bool
 	var group errgroup.Group
@@ -106,7 +108,7 @@ func TestTimeoutOfACallDoesNotEndTheWaitOfARerun(t *testing.T) {
 
 func TestRerunCommitsFromInsideItsWork(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{})
+	cluster := testcluster.GetShared(t, "")
 	w := newWorkspace(t, cluster, "touch hot log")
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
 	defer cancel()

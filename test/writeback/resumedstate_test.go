@@ -30,7 +30,7 @@ func TestStashedChangeIsCommittedOnce(t *testing.T) {
 				original.rebase(client.RebaseOptions{Live: operation == "live rebase"})
 			}
 			original.execute("echo once >>log").commit(plain)
-			require.Equal(t, []string{"log"}, listConflictPaths(resumed.failCommit(union, client.ErrConflict)))
+			w.requireSuperseded(resumed)
 			original.unmount()
 		}
 	}
@@ -38,7 +38,7 @@ func TestStashedChangeIsCommittedOnce(t *testing.T) {
 }
 
 func TestCheckpointKeepsAReplacementOfEqualContent(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, "mkdir replaced kept; echo 1 | tee replaced/a kept/a")
 		r := w.migrate(w.migrate(w.mount(0, "cp -a replaced t; rm -r replaced; mv t replaced; touch kept/b; rm kept/b")))
 		w.change("echo 1 | tee replaced/b kept/b")
@@ -46,7 +46,7 @@ func TestCheckpointKeepsAReplacementOfEqualContent(t *testing.T) {
 	})
 }
 
-func TestCheckpointStoresTheAncestorsOfACollectedRebase(t *testing.T) {
+func TestLiveRebasePinsTheAncestorsOfLaterCheckpoints(t *testing.T) {
 	t.Parallel()
 	options := client.MountOptions{Cgroup: testcluster.NewCgroup(t, cgroup.AnyVersion).Path}
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 2, Backend: testcluster.Copy, StorageFlags: []string{"--retention=1s"}})
@@ -57,12 +57,13 @@ func TestCheckpointStoresTheAncestorsOfACollectedRebase(t *testing.T) {
 		defer other.unmount()
 		return other.commit(plain).Generation
 	}
-	rebased := change("echo a >>before; echo b >>after")
+	change("echo a >>before; echo b >>after")
 	r.rebase(client.RebaseOptions{Live: true})
 	r.execute("echo ours >>before")
-	change("echo theirs | tee -a before after")
-	testcluster.WaitUntil(t, "the generation of the rebase is collected", func() bool {
-		_, listErr := r.client.ListFiles(t.Context(), w.name, "", client.ListOptions{Generation: rebased})
+	unpinned := change("echo theirs >>before")
+	change("echo theirs >>after")
+	testcluster.WaitUntil(t, "a generation after that of the rebase is collected", func() bool {
+		_, listErr := r.client.ListFiles(t.Context(), w.name, "", client.ListOptions{Generation: unpinned})
 		_, err := r.client.Collect(t.Context(), w.name)
 		return err == nil && errors.Is(listErr, client.ErrNotFound)
 	})

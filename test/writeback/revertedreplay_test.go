@@ -68,7 +68,7 @@ func TestRevertedReplayIsNotDropped(t *testing.T) {
 			require.Equal(w.t, files{"state": "idle\n", "d/a": "1\n", "output": "1\n"}, w.readHead())
 		}
 	}
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for name, test := range tests {
 			t.Run(name, func(t *testing.T) {
 				w := newWorkspace(t, cluster, "echo idle > state; mkdir d; echo 1 > d/a")
@@ -87,7 +87,7 @@ func TestRevertedReplayIsAnUncommittedChange(t *testing.T) {
 		"edited file":  {"echo busy > state", "echo idle > state; touch -d @1000000000 state", client.Change{Path: "state", Kind: client.Modified}},
 		"deleted file": {"rm state", "echo idle > state", client.Change{Path: "state", Kind: client.Added}},
 	}
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for name, test := range tests {
 			t.Run(name, func(t *testing.T) {
 				w, step := newWorkspace(t, cluster, "echo idle > state"), client.CommitOptions{RequestID: "step"}

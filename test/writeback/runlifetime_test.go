@@ -16,6 +16,7 @@ import (
 )
 
 func TestRunLifetime(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		executor := cluster.Executors[0].Client
 

@@ -12,7 +12,7 @@ import (
 
 func TestNewWorkOnAReplayedPathIsNotSkipped(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{})
+	cluster := testcluster.GetShared(t, "")
 	for _, test := range []struct {
 		steps             []string
 		upstream, newWork string

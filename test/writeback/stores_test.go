@@ -12,14 +12,7 @@ import (
 )
 
 func runInParallel(t *testing.T, tests map[string]func(*testing.T, *testcluster.Cluster)) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		for name, test := range tests {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				test(t, cluster)
-			})
-		}
-	})
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) { runConcurrently(t, cluster, tests) })
 }
 
 func (w *workspace) setRules(rules client.PathRules) *workspace {
@@ -177,7 +170,7 @@ func testSubmoduleStatus(t *testing.T, cluster *testcluster.Cluster) {
 }
 
 func TestExcludeRules(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const level = "mkdir db; echo 1 | tee db/CURRENT db/MANIFEST-1 db/000003.log db/run.log"
 		for name, c := range map[string]struct {
 			exclude      []string
@@ -210,7 +203,7 @@ func TestExcludeRules(t *testing.T) {
 				t.Parallel()
 				w := newWorkspace(t, cluster, c.base).setRules(client.PathRules{Exclude: c.exclude})
 				r := w.mount(0, c.script)
-				r.commit(plain)
+				r.commitSavingMoves(plain)
 				require.Equal(t, c.expected, w.readHead())
 				require.Empty(t, r.listChanges())
 				r.unmount()
@@ -220,18 +213,18 @@ func TestExcludeRules(t *testing.T) {
 }
 
 func TestFileOfAnEarlierCommitStaysSavedAfterAnEditAndAMove(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, "").setRules(client.PathRules{Exclude: []string{"*.log"}})
 		r := w.mount(0, "echo 1 > a; seq 4 > b; echo 3 > run.log")
 		r.commit(plain)
-		r.execute("echo 2 > a; mv a c.log; sed -i s/1/9/ b; mv b d.log").commit(plain)
+		r.execute("echo 2 > a; mv a c.log; sed -i s/1/9/ b; mv b d.log").commitSavingMoves(plain)
 		require.Equal(t, files{"c.log": "2\n", "d.log": "9\n2\n3\n4\n"}, w.readHead())
 		r.unmount()
 	})
 }
 
 func TestResolvedPreconditions(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const base = "mkdir v1 v2 inputs; echo 1 | tee v1/config v1/a.toml v1/other v2/config\n" +
 			"ln -s v1 current; ln -s current/config link; ln -s ../v2 inputs/data; ln -s .. up"
 		for _, c := range []struct{ path, theirs, conflict string }{

@@ -59,7 +59,7 @@ func editRandomly(t *testing.T, random *rand.Rand, root, content string) {
 // TestRandomTreesMergeWithoutLoss has mounts delete, create and swap files and directories. Whatever a merge
 // accepts must keep the change of each side, outside regenerable paths. File contents are binary, so none merge.
 func TestRandomTreesMergeWithoutLoss(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for seed := range uint64(*seedCount) {
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { checkRandomTrees(t, cluster, rand.New(rand.NewPCG(seed, 1))) })
 		}
@@ -83,6 +83,7 @@ func checkRandomTrees(t *testing.T, cluster *testcluster.Cluster, random *rand.R
 			if random.IntN(2) == 0 {
 				options, winner = client.RebaseOptions{Theirs: []string{"."}}, head
 			}
+			options.Deletions = client.DeletionsKeep
 			r.rebase(options)
 			rebased := r.readListing()
 			for path, content := range winner {

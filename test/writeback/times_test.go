@@ -30,14 +30,7 @@ func (r *run) getTime(path string) time.Time {
 }
 
 func runSubtests(t *testing.T, tests map[string]func(*testing.T, *testcluster.Cluster)) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		for name, test := range tests {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				test(t, cluster)
-			})
-		}
-	})
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) { runConcurrently(t, cluster, tests) })
 }
 
 func TestModificationTimes(t *testing.T) {
@@ -87,9 +80,8 @@ func testTouchNeverConflicts(t *testing.T, cluster *testcluster.Cluster) {
 
 	r = w.mount(0, "touch e/c")
 	w.change("echo 4 > a")
-	result := r.commit(client.CommitOptions{RequireUnchanged: []string{"a"}})
-	require.Equal(t, []any{false, []string{"e/c"}}, []any{result.Changed, listSkippedPaths(result.Skipped)})
-	require.False(t, r.commit(plain).Changed)
+	r.failCommit(client.CommitOptions{RequireUnchanged: []string{"a"}}, client.ErrConflict) // The precondition conflicts, and not the touch.
+	require.True(t, r.commit(plain).Changed)
 }
 
 func testTouchYields(t *testing.T, cluster *testcluster.Cluster) {

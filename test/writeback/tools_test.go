@@ -30,7 +30,8 @@ func requireTools(t *testing.T, names ...string) {
 }
 
 func TestOrdinaryTools(t *testing.T) {
-	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	testcluster.RequireIntegration(t)
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for name, test := range map[string]func(*testing.T, *testcluster.Cluster){
 			"git and SQLite queries": testQueries, "Python caches": testPythonCaches, "npm install": testPackageInstall,
 			"git gc and a new branch": testGitGroup, "staged file in the git index": testGitIndex,
@@ -136,9 +137,10 @@ func testOpenDatabase(t *testing.T, cluster *testcluster.Cluster) {
 }
 
 func TestConcurrentRunsOfToolsAllCommit(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	requireTools(t, "git", "sqlite3", "python3")
 	t.Parallel()
-	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), createRepository+createDatabase("m.db"))
+	w := newWorkspace(t, testcluster.GetShared(t, ""), createRepository+createDatabase("m.db"))
 	results := commitConcurrently(w, text, func(index int, directory string) error {
 		return newShell(directory, fmt.Sprintf("git status; python3 -c 'import module'; sqlite3 m.db 'SELECT * FROM t'; mkdir notes; echo 1 > notes/%d", index)).Run()
 	})

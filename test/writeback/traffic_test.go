@@ -57,6 +57,7 @@ func chooseTrafficScript(random *rand.Rand, index int) string {
 // TestToolTraffic counts what runs that use git, make and Python cost, and requires that none of them sees a stale output.
 // A run that conflicts is executed again in the next wave.
 func TestToolTraffic(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	requireTools(t, "git", "make", "python3")
 	t.Parallel()
 	for name, c := range map[string]struct {

@@ -46,6 +46,7 @@ func (r *run) unmountWithResult(options client.UnmountOptions) *client.Unreporte
 }
 
 func TestPlainCommitAfterALostReply(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
 	lossyClient := newClientWithoutReplies(t, cluster)
@@ -110,7 +111,9 @@ func TestPlainCommitAfterALostReply(t *testing.T) {
 		for _, isRebased := range []bool{false, true} {
 			w := newWorkspace(t, cluster, "echo 1 > input")
 			r, check := prepare(w)
-			if isRebased {
+			if isRebased && slices.Contains([]string{"refused", "unsent", "unsent with a broken precondition"}, name) {
+				r.failRebaseOfRequest(client.RebaseOptions{})
+			} else if isRebased {
 				r.rebase(client.RebaseOptions{})
 			}
 			checks = append(checks, func() { t.Logf("%s, rebased: %t", name, isRebased); check() })
@@ -203,7 +206,7 @@ func TestOnlyACommitAppliesAPendingCommit(t *testing.T) {
 			w.change("echo 2 > input")
 			r.failCommit(plain, client.ErrConflict)
 		},
-		"rebase": func(_ *workspace, r *run) { r.rebase(client.RebaseOptions{}) },
+		"rebase": func(_ *workspace, r *run) { r.failRebaseOfRequest(client.RebaseOptions{}) },
 		"checkpoint": func(w *workspace, r *run) {
 			_, err := r.client.Checkpoint(w.t.Context(), r.Path, client.CheckpointOptions{})
 			require.NoError(w.t, err)
@@ -223,6 +226,7 @@ func TestOnlyACommitAppliesAPendingCommit(t *testing.T) {
 }
 
 func TestRepeatDoesNotDenyTheCommitThatItWaitsFor(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
 	r, first := newWorkspace(t, cluster, "").mount(0, "echo 1 > output"), make(chan error, 1)
@@ -240,6 +244,7 @@ func TestRepeatDoesNotDenyTheCommitThatItWaitsFor(t *testing.T) {
 }
 
 func TestResultOutlivesTheSnapshot(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{Backend: testcluster.Copy})
 	lossyClient := newClientWithoutReplies(t, cluster)
@@ -255,6 +260,7 @@ func TestResultOutlivesTheSnapshot(t *testing.T) {
 }
 
 func TestRequestKeyOnItsOwnMount(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
 	w, keyed := newWorkspace(t, cluster, ""), client.CommitOptions{RequestID: "first"}
@@ -288,6 +294,7 @@ func TestRequestKeyOnItsOwnMount(t *testing.T) {
 }
 
 func TestRepeatedKeySupersedesOnlyAnEarlierUnreportedResult(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
 	lossyClient, keyed := newClientWithoutReplies(t, cluster), client.CommitOptions{RequestID: "empty"}
@@ -314,6 +321,7 @@ func TestRepeatedKeySupersedesOnlyAnEarlierUnreportedResult(t *testing.T) {
 }
 
 func TestKeyedMountWaitsForItsRecovery(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
 	w, executor, options := newWorkspace(t, cluster, "echo 1 > a"), cluster.Executors[0], client.MountOptions{RequestID: "run"}
@@ -361,19 +369,13 @@ func TestPlainCommitInheritsConditionsAndNoPermissions(t *testing.T) {
 	require.Equal(t, w.name, r.commit(selection).Workspace)
 }
 
-func TestRefusalIsFinalOnlyOnceItIsAcknowledged(t *testing.T) {
+func TestRequestStaysUntilItsRefusalIsAcknowledged(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
 	w := newWorkspace(t, cluster, "echo 1 > input")
 	r := w.mount(0, "cp input output")
 	w.change("echo 2 > input")
-	unacknowledgingClient := newProxiedClient(t, cluster, func(response *http.Response) error {
-		if strings.HasSuffix(response.Request.URL.Path, "/AcknowledgeCommit") {
-			return http.ErrAbortHandler
-		}
-		return nil
-	})
-	r.commitWithoutReply(unacknowledgingClient, guardedJob).failCommit(guardedJob, client.ErrConflict)
+	r.failCommitOf(client.New(startProxy(t, cluster, nil, "AcknowledgeCommit")), guardedJob, client.ErrConflict).failCommit(plain, client.ErrConflict)
 }
 
 func newClientWithoutAcknowledgementReplies(t *testing.T, cluster *testcluster.Cluster) *client.Client {
@@ -385,12 +387,12 @@ func newClientWithoutAcknowledgementReplies(t *testing.T, cluster *testcluster.C
 	})
 }
 
-func TestUnmountReportsACommitAfterARevokedAcknowledgement(t *testing.T) {
+func TestUnmountReportsACommitAfterALostAcknowledgement(t *testing.T) {
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, "echo 1 > input")
 		r := w.mount(0, "cp input output").commitWithoutReply(newClientWithoutReplies(t, cluster), plain)
 		w.change("echo 2 > input")
-		r.execute("echo 3 > input").commitWithoutReply(newClientWithoutAcknowledgementReplies(t, cluster), plain)
+		r.execute("echo 3 > input").failCommitOf(client.New(startProxy(t, cluster, nil, "AcknowledgeCommit")), plain, client.ErrConflict)
 		expected := client.UnreportedCommit{Applied: true, Workspace: w.name, Generation: 2}
 		require.Equal(t, &expected, r.unmountWithResult(client.UnmountOptions{Discard: true}))
 	})
@@ -403,14 +405,13 @@ func TestAppliedCommitOfPathsIsReportedAfterAnInterruptedRepeatAndARebase(t *tes
 		r := w.mount(0, "cp input output; echo 1 > unselected").commitWithoutReply(lossyClient, options)
 		r.execute("echo 2 >> output").interruptCommit(lossyClient, options).execute("cp input output")
 		w.change("echo 2 > input")
-		r.rebase(client.RebaseOptions{})
-		result := r.commit(options)
+		result := r.failRebaseOfRequest(client.RebaseOptions{}).commit(options)
 		require.Equal(t, []any{uint64(2), true}, []any{result.Generation, result.Changed})
 		require.EqualValues(t, 4, r.commit(plain).Generation, "the unselected change is still unsaved")
 	})
 }
 
-func TestRefusalIsRepeatedAfterTheReplyToItsAcknowledgementIsLost(t *testing.T) {
+func TestRefusalIsReportedAlthoughTheReplyToItsAcknowledgementIsLost(t *testing.T) {
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		lossyClient, unacknowledgedClient := newClientWithoutReplies(t, cluster), newClientWithoutAcknowledgementReplies(t, cluster)
 		w := newWorkspace(t, cluster, "echo 1 > input")
@@ -418,16 +419,16 @@ func TestRefusalIsRepeatedAfterTheReplyToItsAcknowledgementIsLost(t *testing.T) 
 		applied.commitWithoutReply(lossyClient, plain).execute("echo 3 > input")
 		w.change("echo 2 > input")
 		guarded := client.CommitOptions{RequireUnchanged: []string{"input"}}
-		inheriting.commitWithoutReply(lossyClient, guardedJob).commitWithoutReply(unacknowledgedClient, plain)
-		rebased.commitWithoutReply(lossyClient, guarded).rebase(client.RebaseOptions{})
-		rebased.commitWithoutReply(unacknowledgedClient, guarded)
-		applied.commitWithoutReply(unacknowledgedClient, plain)
+		inheriting.commitWithoutReply(lossyClient, guardedJob).failCommitOf(unacknowledgedClient, plain, client.ErrConflict)
+		rebased.commitWithoutReply(lossyClient, guarded).failRebaseOfRequest(client.RebaseOptions{})
+		rebased.failCommitOf(unacknowledgedClient, guarded, client.ErrConflict)
+		_, err := unacknowledgedClient.Commit(t.Context(), applied.Path, plain)
+		require.EqualValues(t, 2, requireCode(t, err, client.ErrConflict).CommittedGeneration)
 		cluster.Executors[0].Restart()
 
-		inheriting.failCommit(plain, client.ErrConflict)
-		require.True(t, inheriting.commit(plain).Changed, "the repeat has acknowledged the refusal")
+		require.True(t, inheriting.commit(plain).Changed, "the caller has the refusal")
 		rebased.failCommit(guarded, client.ErrConflict)
-		require.EqualValues(t, 2, applied.failCommit(plain, client.ErrConflict).CommittedGeneration)
+		require.Zero(t, applied.failCommit(plain, client.ErrConflict).CommittedGeneration)
 	})
 }
 
@@ -443,7 +444,7 @@ func TestAppliedCommitIsReportedAfterAnInterruptedRepeatAndARebase(t *testing.T)
 			r.execute("cp input output")
 		}
 		w.change("echo 2 > input")
-		if r.rebase(client.RebaseOptions{}); hasLaterChange {
+		if r.failRebaseOfRequest(client.RebaseOptions{}); hasLaterChange {
 			require.EqualValues(t, 2, r.failCommit(guarded, client.ErrConflict).CommittedGeneration)
 		} else {
 			result := r.commit(guarded)
@@ -483,7 +484,7 @@ func TestResumedRunDoesNotTakeAnEarlierAnswerForItsOwn(t *testing.T) {
 
 func TestReplayCoversOnlyItsOwnChanges(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{})
+	cluster := testcluster.GetShared(t, "")
 	w, step := newWorkspace(t, cluster, ""), client.CommitOptions{RequestID: "step", Paths: []string{"progress"}}
 	r := w.mount(0, "echo ours > progress; echo 1 > other")
 	w.mount(1, "echo theirs > progress").commit(step)

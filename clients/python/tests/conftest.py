@@ -11,7 +11,6 @@ import pytest
 import snapws
 
 REPOSITORY_ROOT = Path(__file__).parents[3]
-PREVIOUS_RELEASE = "9f07e9e"
 
 
 @contextlib.contextmanager
@@ -37,21 +36,6 @@ def binary(tmp_path_factory: pytest.TempPathFactory) -> str:
 def socket(binary: str, tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
     with start_cluster(binary, tmp_path_factory.mktemp("cluster")) as path:
         yield path
-
-
-@pytest.fixture
-def previous_client(tmp_path: Path) -> Iterator[snapws.Client]:
-    """Return a client of a cluster of the previous release, which is built from the Git history."""
-    source = tmp_path / "source"
-    source.mkdir()
-    archive = subprocess.check_output(["git", "archive", PREVIOUS_RELEASE], cwd=REPOSITORY_ROOT)
-    subprocess.run(["tar", "-x"], input=archive, cwd=source, check=True)
-    subprocess.run(["go", "build", "-buildvcs=false", "-trimpath", "./cmd/snapws"], cwd=source, check=True)
-    with start_cluster(str(source / "snapws"), tmp_path) as path:
-        client = snapws.Client(path, timeout=120)
-        yield client
-        for mount in client.list_mounts():
-            client.unmount(mount.path, discard=True)
 
 
 @pytest.fixture

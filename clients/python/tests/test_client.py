@@ -86,6 +86,10 @@ def test_history_and_operations(client, workspace):
     assert client.collect(workspace) >= 0
     assert client.verify(workspace) == []
     assert [node.state for node in client.get_cluster_status().nodes] == ["ready"] * 3
+    with pytest.raises(snapws.UnavailableError):
+        client.check_stop("storage-0", "storage-1")
+    with pytest.raises(snapws.NotFoundError):
+        client.check_stop("storage-9")
 
 
 def test_bad_input(client, workspace):

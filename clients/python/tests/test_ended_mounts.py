@@ -93,12 +93,7 @@ def test_cleanup_omits_a_mount_that_was_replaced(client, workspace, monkeypatch)
     assert (result.unmounted, result.kept) == ([], [])
 
 
-class InheritedRequestError(Exception):
-    """A mount's commit used the request ID of an earlier mount at its path."""
-
-
-@pytest.mark.xfail(strict=True, raises=InheritedRequestError, reason="journal/bugs/block-exit-unmounted-a-successor.md")
-def test_lost_reply_leaves_a_request_record_on_a_successor(client, workspace, monkeypatch):
+def test_lost_reply_leaves_no_request_on_a_successor(client, workspace, monkeypatch):
     mount = client.mount(workspace)
     (mount.path / "first").write_text("1")
     mount.commit(request_id="first")
@@ -114,8 +109,25 @@ def test_lost_reply_leaves_a_request_record_on_a_successor(client, workspace, mo
 
     with monkeypatch.context() as patch:
         patch.setattr(_protocol._Exchange, "run", drop_reply)
-        with pytest.raises(snapws.OutcomeUnknownError):
+        with pytest.raises(snapws.UnavailableError):
             mount.commit(request_id="first")
     result = successor.commit()
-    if result.replayed:
-        raise InheritedRequestError(result)
+    assert (result.changed, result.replayed) == (True, False)
+
+
+def test_failed_run_names_no_mount_that_another_caller_discarded(client, workspace):
+    paths = []
+
+    def conflict_then_fail(mount):
+        if paths:
+            client.unmount(paths[0], discard=True)
+            client.mount(workspace, paths[0], ttl=SUCCESSOR_TTL)
+            raise EOFError
+        paths.append(mount.path)
+        (mount.path / "output").write_text("ours")
+        client.run(workspace, lambda other: (other.path / "output").write_text("theirs"))
+
+    with pytest.raises(EOFError) as failure:
+        client.run(workspace, conflict_then_fail, retries=1)
+    assert not hasattr(failure.value, "kept_path")
+    assert [info.ttl for info in client.list_mounts()] == [SUCCESSOR_TTL]

@@ -32,3 +32,17 @@ def test_sandboxed_run_waits_for_descendants_and_takes_no_options(socket, client
         assert (mount.path / "steps").read_text() == "1\n2\n"
     with pytest.raises(subprocess.CalledProcessError):
         run_example(socket, "sandboxed_run.py", workspace, "--ro-bind", "/etc", "/etc", "ls", "/etc")
+
+
+def test_best_of_n(socket, client, workspace, binary):
+    # Candidate 4 fails and the reviewer rejects 3. Another commit takes the path of 2 during its review.
+    agent = 'echo "score $CANDIDATE" > "answer-$CANDIDATE"; [ "$CANDIDATE" != 4 ]'
+    reviewer = f"""score=$(sed -n 's/^+score //p'); echo "$score"
+        [ "$score" != 2 ] || {binary} run {workspace} -- sh -c 'echo other > answer-2' >&2; [ "$score" != 3 ]"""
+    run_example(socket, "best_of_n.py", workspace, "5", agent, reviewer)
+    with client.mount(workspace) as mount:
+        contents = {path.name: path.read_text() for path in mount.path.iterdir()}
+    assert contents == {"answer-1": "score 1\n", "answer-2": "other\n"}
+    with pytest.raises(subprocess.CalledProcessError):
+        run_example(socket, "best_of_n.py", workspace, "1", "echo 1 > rejected", "false")
+    assert client.list_checkpoints(workspace) == []

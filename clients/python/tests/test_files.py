@@ -1,22 +1,25 @@
 import asyncio
+import functools
 import io
 import random
+import subprocess
 
 import pytest
+from generations import get_base, get_generation_id
 
 import snapws
 
 
 def test_files_without_a_mount(client: snapws.Client, workspace: str) -> None:
     content = random.Random(1).randbytes(700_000)
-    assert client.put(workspace, "d/\udcff", io.BytesIO(content), base_generation=1).generation == 2
-    assert client.put(workspace, "text", b"a\n", base_generation=1, message="add").changed
+    assert client.put(workspace, "d/\udcff", io.BytesIO(content), **get_base(client, workspace, 1)).generation == 2
+    assert client.put(workspace, "text", b"a\n", **get_base(client, workspace, 1), message="add").changed
     with pytest.raises(snapws.ConflictError) as refusal:
-        client.put(workspace, "text", b"", base_generation=2)
+        client.put(workspace, "text", b"", **get_base(client, workspace, 2))
     assert [(conflict.path, conflict.generation) for conflict in refusal.value.conflicts] == [("text", 3)]
     for path, bad_content in [("../x", content), ("x", None)]:
         with pytest.raises(snapws.InvalidArgumentError):
-            client.put(workspace, path, bad_content, base_generation=3)
+            client.put(workspace, path, bad_content, **get_base(client, workspace, 3))
 
     listing = client.list_files(workspace, recursive=True)
     assert [(entry.path, entry.type, entry.size, entry.mode) for entry in listing.entries] == [
@@ -27,14 +30,14 @@ def test_files_without_a_mount(client: snapws.Client, workspace: str) -> None:
     output = io.BytesIO()
     assert client.read_file(workspace, "d/\udcff", output, offset=5) == snapws.ReadResult(3, 699_995, 700_000)
     assert output.getvalue() == content[5:]
-    assert client.put(workspace, "text", base_generation=3, delete=True).generation == 4
+    assert client.put(workspace, "text", **get_base(client, workspace, 3), delete=True).generation == 4
     patch = io.BytesIO()
     client.read_patch(workspace, 3, 4, patch)
     assert patch.getvalue().endswith(b"+++ /dev/null\n@@ -1,1 +0,0 @@\n-a\n")
 
 
 def test_create_from_exported_archive(client: snapws.Client, socket: str, workspace: str) -> None:
-    client.put(workspace, "file", random.Random(2).randbytes(1_000_000), base_generation=1)
+    client.put(workspace, "file", random.Random(2).randbytes(1_000_000), **get_base(client, workspace, 1))
     archive = io.BytesIO()
     client.export(workspace, archive)
     copy = f"{workspace}-copy"
@@ -48,17 +51,24 @@ def test_create_from_exported_archive(client: snapws.Client, socket: str, worksp
 def test_failed_put_rewinds_its_file(client: snapws.Client, workspace: str) -> None:
     file = io.BytesIO(b"header content")
     file.seek(7)
-    client.put(workspace, "file", b"other", base_generation=1)
+    client.put(workspace, "file", b"other", **get_base(client, workspace, 1))
     with pytest.raises(snapws.ConflictError):
-        client.put(workspace, "file", file, base_generation=1)
+        client.put(workspace, "file", file, **get_base(client, workspace, 1))
     assert file.read() == b"content"
 
 
 def test_workspace_id_refuses_a_recreated_workspace(client: snapws.Client, socket: str, workspace: str) -> None:
     workspace_id = client.list_files(workspace).workspace_id
-    assert client.put(workspace, "file", b"first", base_generation=1, workspace_id=workspace_id).changed
+    assert client.put(workspace, "file", b"first", **get_base(client, workspace, 1), workspace_id=workspace_id).changed
     assert client.read_file(workspace, "file", io.BytesIO()).workspace_id == workspace_id
-    assert next(client.watch(workspace, after=1, workspace_id=workspace_id)).workspace_id == workspace_id
+    assert (
+        next(
+            client.watch(
+                workspace, after=1, generation_id=get_generation_id(client, workspace, 1), workspace_id=workspace_id
+            )
+        ).workspace_id
+        == workspace_id
+    )
     client.delete(workspace)
     client.create(workspace)
 
@@ -66,7 +76,7 @@ def test_workspace_id_refuses_a_recreated_workspace(client: snapws.Client, socke
         return await anext(snapws.AsyncClient(socket).watch(workspace, after=0, workspace_id=workspace_id))
 
     with pytest.raises(snapws.NotFoundError):
-        client.put(workspace, "file", b"edited", base_generation=1, workspace_id=workspace_id)
+        client.put(workspace, "file", b"edited", **get_base(client, workspace, 1), workspace_id=workspace_id)
     with pytest.raises(snapws.NotFoundError):
         next(client.watch(workspace, after=0, workspace_id=workspace_id))
     with pytest.raises(snapws.NotFoundError):
@@ -97,3 +107,23 @@ def test_generation_id_refuses_another_generation(client: snapws.Client, socket:
 def test_put_refuses_an_invalid_base_generation(client, workspace, generation):
     with pytest.raises(snapws.InvalidArgumentError, match=f"base_generation is {generation},"):
         client.put(workspace, "file", b"content", base_generation=generation)
+
+
+def test_put_refuses_a_pipe_without_the_flag(client: snapws.Client, workspace: str) -> None:
+    generation_id = client.list_files(workspace).generation_id
+    with subprocess.Popen(["echo", "text"], stdout=subprocess.PIPE) as producer:
+        put = functools.partial(
+            client.put, workspace, "file", producer.stdout, base_generation=1, generation_id=generation_id
+        )
+        with pytest.raises(snapws.InvalidArgumentError, match="accept_pipe"):
+            put()
+        assert put(accept_pipe=True).changed
+
+
+def test_generation_number_needs_its_id(client: snapws.Client, workspace: str) -> None:
+    with pytest.raises(snapws.InvalidArgumentError, match="generation_id is empty"):
+        client.put(workspace, "file", b"content", base_generation=1)
+    with pytest.raises(snapws.InvalidArgumentError, match="generation_id is empty"):
+        next(client.watch(workspace, after=1))
+    fork = client.fork(workspace, workspace + "-fork")
+    assert client.put(fork.workspace, "file", b"content", base_generation=1, generation_id=fork.generation_id).changed

@@ -34,8 +34,10 @@ def test_checkpoint_resumes_and_is_managed(client: snapws.Client, workspace: str
     with client.mount(workspace, checkpoint=made.checkpoint) as resumed:
         assert (resumed.path / "plan").read_text() == "unfinished"
         assert resumed.commit().generation == 2
-    with pytest.raises(snapws.ConflictError):
+    with pytest.raises(snapws.SupersededError):
         original.commit(merge="union")
+    with pytest.raises(snapws.ConflictError):
+        original.commit(merge="union", accept_superseded=True)
     assert client.cleanup(labels={"run": "1"}, discard=True).unmounted == [original.path]
 
 
@@ -49,7 +51,7 @@ def test_only_scoped_mounts_get_a_ttl_and_kept_ones_lose_it(client: snapws.Clien
         raise ZeroDivisionError
 
     async def use_async_scope() -> None:
-        async with snapws.AsyncClient(client._settings.socket_path).mount(workspace):
+        async with snapws.AsyncClient(str(client._settings.server)).mount(workspace):
             assert list_ttls() == [timedelta(hours=1)]
 
     asyncio.run(use_async_scope())

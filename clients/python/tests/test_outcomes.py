@@ -4,6 +4,7 @@ import socket as sockets
 import time
 
 import pytest
+from generations import get_base
 
 import snapws
 from snapws import _protocol
@@ -175,36 +176,61 @@ def test_with_block_reports_a_mount_whose_directory_is_gone(client, workspace, f
     assert failure.value.kept_path == mount.path
 
 
-def test_refusal_is_final_only_once_it_is_acknowledged(client, workspace, fail_next_reply):
+def test_refusal_is_raised_although_its_acknowledgement_fails(client, workspace, fail_next_reply):
     mount = client.mount(workspace)
     write_output(mount)
     change_file(client, workspace, "output")
     fail_next_reply("AcknowledgeCommit", snapws.UnavailableError("no reply"))
-    with pytest.raises(snapws.OutcomeUnknownError):
-        mount.commit()
-    with pytest.raises(snapws.ConflictError):
-        mount.commit()
+    for _ in range(2):
+        with pytest.raises(snapws.ConflictError):
+            mount.commit()
 
 
 def test_inherited_precondition_outlasts_a_lost_reply_to_the_acknowledgement(client, workspace, fail_next_reply):
     mount = client.mount(workspace)
     write_output(mount)
     change_file(client, workspace, "input")
-    for method, paths in (("Commit", ["input"]), ("AcknowledgeCommit", [])):
-        fail_next_reply(method, snapws.OutcomeUnknownError("no reply"))
-        with pytest.raises(snapws.OutcomeUnknownError):
-            mount.commit(require_unchanged=paths)
+    fail_next_reply("Commit", snapws.OutcomeUnknownError("no reply"))
+    with pytest.raises(snapws.OutcomeUnknownError):
+        mount.commit(require_unchanged=["input"])
+    fail_next_reply("AcknowledgeCommit", snapws.OutcomeUnknownError("no reply"))
     with pytest.raises(snapws.ConflictError):
         mount.commit()
     assert mount.commit().changed
 
 
-def drop_request(_exchange):
-    raise snapws.OutcomeUnknownError("no reply")
-    yield
+def drop_request(exchange, run_exchange=_protocol._Exchange.run):
+    """Replace _Exchange.run for an executor that dies after it has answered BeginCommit."""
+    if exchange._call.method != "BeginCommit":
+        raise snapws.OutcomeUnknownError("no reply")
+    return (yield from run_exchange(exchange))
 
 
-def test_unreported_result_does_not_discard_a_later_record(client, workspace, monkeypatch, fail_next_reply):
+def test_commit_that_is_not_stored_is_unavailable(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with sockets.socket(sockets.AF_UNIX) as listener:
+        listener.bind("socket")
+        listener.listen()
+        with pytest.raises(snapws.UnavailableError):
+            snapws.Client("socket", timeout=0.2).commit("mount", require_head=True)
+
+
+def test_abort_commit_permits_a_rebase(client, workspace, monkeypatch):
+    mount = client.mount(workspace)
+    write_output(mount)
+    change_file(client, workspace, "input")
+    with monkeypatch.context() as patch:
+        patch.setattr(_protocol._Exchange, "run", drop_request)
+        with pytest.raises(snapws.OutcomeUnknownError):
+            mount.commit(request_id="job", require_head=True)
+    with pytest.raises(snapws.InvalidArgumentError, match="--abort"):
+        mount.rebase()
+    assert mount.abort_commit() == snapws.AbortResult(True, "job")
+    mount.rebase()
+    assert mount.commit(request_id="job", require_head=True).changed
+
+
+def test_unreported_result_does_not_discard_a_later_request(client, workspace, monkeypatch, fail_next_reply):
     mount = client.mount(workspace)
     write_output(mount)
     fail_next_reply("Commit", snapws.OutcomeUnknownError("no reply"))
@@ -220,10 +246,10 @@ def test_unreported_result_does_not_discard_a_later_record(client, workspace, mo
         mount.commit()
 
 
-def test_records_of_messages_leave_space_for_conditions(client, workspace, monkeypatch):
+def test_conditions_are_stored_after_other_lost_calls(client, workspace, monkeypatch):
     mount = client.mount(workspace)
     write_output(mount)
-    requests = [{"message": f"{index:01000}"} for index in range(40)]
+    requests = [{"message": f"{index:01000}"} for index in range(2)]
     requests.append({"message": "m" * 1000, "merge": "union"})
     requests.append({"request_id": "job", "require_unchanged": [f"input-{index}" for index in range(130)]})
     with monkeypatch.context() as patch:
@@ -236,12 +262,12 @@ def test_records_of_messages_leave_space_for_conditions(client, workspace, monke
 
 
 @pytest.mark.parametrize(("merge", "message"), [("union", ""), (None, "Append"), (None, ""), (None, "é" * 512)])
-def test_plain_commit_has_the_options_of_an_unstored_request(client, workspace, monkeypatch, merge, message):
-    client.put(workspace, "output", b"base\n", base_generation=1)
+def test_plain_commit_has_the_options_of_a_lost_call(client, workspace, monkeypatch, merge, message):
+    client.put(workspace, "output", b"base\n", **get_base(client, workspace, 1))
     mount = client.mount(workspace)
     (mount.path / "output").write_text("base\nours\n")
     if merge:
-        client.put(workspace, "output", b"base\ntheirs\n", base_generation=2)
+        client.put(workspace, "output", b"base\ntheirs\n", **get_base(client, workspace, 2))
     with monkeypatch.context() as patch:
         patch.setattr(_protocol._Exchange, "run", drop_request)
         with pytest.raises(snapws.OutcomeUnknownError):
@@ -250,14 +276,15 @@ def test_plain_commit_has_the_options_of_an_unstored_request(client, workspace, 
     assert client.read_log(workspace)[0].message == message
 
 
-def test_error_names_a_message_that_the_record_omits(client, workspace, monkeypatch):
+def test_plain_commit_has_the_long_message_of_a_lost_call(client, workspace, monkeypatch):
     mount = client.mount(workspace)
     (mount.path / "output").write_text("ours\n")
     with monkeypatch.context() as patch:
         patch.setattr(_protocol._Exchange, "run", drop_request)
-        with pytest.raises(snapws.OutcomeUnknownError, match="the record omits the message"):
+        with pytest.raises(snapws.OutcomeUnknownError):
             mount.commit("é" * 513, request_id="job")
     assert mount.commit().changed
+    assert client.read_log(workspace)[0].message == "é" * 513
     assert client.read_log(workspace)[0].request_id == "job"
 
 
@@ -288,13 +315,7 @@ def test_keyed_run_does_not_save_a_replayed_step(client, workspace):
     ("options", "expected_error"),
     [({"require_unchanged": ["input"]}, snapws.ConflictError), ({"to_fork": "fork"}, snapws.InvalidArgumentError)],
 )
-def test_plain_commit_after_an_unstored_request(
-    socket, client, workspace, monkeypatch, is_async, options, expected_error
-):
-    def drop_request(_exchange):
-        raise snapws.OutcomeUnknownError("no reply")
-        yield
-
+def test_plain_commit_after_a_lost_call(socket, client, workspace, monkeypatch, is_async, options, expected_error):
     mount = client.mount(workspace)
     write_output(mount)
     change_file(client, workspace, "input")
@@ -309,10 +330,11 @@ def test_plain_commit_after_an_unstored_request(
 
 
 def test_result_is_not_reported_again_after_a_lost_acknowledgement(client, workspace, monkeypatch):
-    run_exchange = _protocol._Exchange.run
+    run_exchange, dropped = _protocol._Exchange.run, []
 
     def drop_acknowledgement(exchange):
-        if exchange._call.method == "AcknowledgeCommit":
+        if exchange._call.method == "AcknowledgeCommit" and exchange._call.message not in dropped:
+            dropped.append(exchange._call.message)
             raise snapws.UnavailableError("no reply")
         return (yield from run_exchange(exchange))
 
@@ -350,7 +372,7 @@ def test_unanswered_renewal_or_drain_has_an_unknown_outcome(tmp_path, monkeypatc
             call()
 
 
-def test_kept_mount_loses_its_ttl_although_that_call_fails(client, workspace, monkeypatch):
+def test_error_has_the_expiry_of_a_mount_whose_ttl_is_not_removed(client, workspace, monkeypatch):
     run_exchange = _protocol._Exchange.run
 
     def drop_ttl_removal(exchange):
@@ -359,10 +381,10 @@ def test_kept_mount_loses_its_ttl_although_that_call_fails(client, workspace, mo
         return (yield from run_exchange(exchange))
 
     monkeypatch.setattr(_protocol._Exchange, "run", drop_ttl_removal)
-    with pytest.raises(snapws.UncommittedChangesError), client.mount(workspace, ttl=600) as mount:
+    with pytest.raises(snapws.UncommittedChangesError) as failure, client.mount(workspace, ttl=600) as mount:
         write_output(mount)
-    mount.get_status()
-    assert [info.ttl for info in client.list_mounts()] == [None]
+    (kept,) = client.list_mounts()
+    assert (failure.value.kept_path, failure.value.kept_until) == (kept.path, kept.mounted_time + kept.ttl)
 
 
 @pytest.mark.parametrize("is_run", [False, True])

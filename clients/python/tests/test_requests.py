@@ -30,6 +30,8 @@ def test_undelete_by_id(client: snapws.Client, workspace: str) -> None:
     client.create(workspace)
     client.delete(workspace)
     first, second = [deleted for deleted in client.list_deleted_workspaces() if deleted.name == workspace]
+    assert client.list_deleted_workspaces(prefix=workspace) == [first, second]
+    assert client.list_deleted_workspaces(prefix=workspace + "/absent") == []
     assert (first.generation, second.generation) == (2, 1)
     client.undelete(workspace, workspace_id=first.workspace_id, new_name=f"{workspace}-first")
     assert snapws.Workspace(f"{workspace}-first", 2) in client.list_workspaces()
@@ -60,6 +62,22 @@ def test_replayed_step_is_saved_only_on_request(client: snapws.Client, workspace
         with pytest.raises(snapws.AlreadyExistsError):
             mount.commit(request_id="step-2")
         assert mount.commit(replayed_changes="save").skipped == []
+
+
+def test_kept_mount_has_the_preconditions_of_its_run(client: snapws.Client, workspace: str) -> None:
+    paths = []
+
+    def fail_after_a_change(mount: snapws.MountInfo) -> None:
+        paths.append(mount.path)
+        (mount.path / "output").write_text("1")
+        client.run(workspace, lambda other: (other.path / "input").write_text("2"))
+        raise KeyError
+
+    with pytest.raises(KeyError):
+        client.run(workspace, fail_after_a_change, commit={"require_unchanged": ["input"]})
+    with pytest.raises(snapws.ConflictError, match="input"):
+        client.commit(paths[0])
+    client.unmount(paths[0], discard=True)
 
 
 def test_repeated_run_with_another_precondition_is_refused(client: snapws.Client, workspace: str) -> None:

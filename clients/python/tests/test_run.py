@@ -144,3 +144,15 @@ def test_drain_and_cleanup(socket, client, workspace):
     finally:
         client.cancel_drain()
     client.mount(workspace).unmount()
+
+
+def test_mounts_default_to_the_run_root(client, workspace, tmp_path, monkeypatch):
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    root, parents = tmp_path / f"snapws-runs-uid{tmp_path.stat().st_uid}", []
+    client.run(workspace, lambda mount: parents.append(mount.path.parent))
+    with client.mount(workspace) as mount:
+        parents.append(mount.path.parent)
+    assert parents == [root, root]
+    root.chmod(0o777)
+    with pytest.raises(snapws.InvalidArgumentError, match="no other user may write"):
+        client.run(workspace, lambda _: None)

@@ -11,6 +11,7 @@ from socket import socketpair
 from types import SimpleNamespace
 
 import pytest
+from generations import get_base
 
 import snapws
 from snapws import _protocol
@@ -41,7 +42,8 @@ def test_timeout_bounds_the_acknowledgement(socket, client, workspace, monkeypat
 
 def put_file(socket, workspace, content, *, is_async, timeout):
     client = (snapws.AsyncClient if is_async else snapws.Client)(socket, timeout=timeout)
-    result = client.put(workspace, "uploaded", content, base_generation=1)
+    base = get_base(snapws.Client(socket), workspace, 1)
+    result = client.put(workspace, "uploaded", content, accept_pipe=True, **base)
     return asyncio.run(result) if is_async else result
 
 

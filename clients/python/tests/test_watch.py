@@ -1,6 +1,7 @@
 import asyncio
 
 import pytest
+from generations import get_generation_id
 
 import snapws
 
@@ -22,7 +23,13 @@ def test_async_watch_filters_paths(client: snapws.Client, socket: str, workspace
         client.run(workspace, lambda mount, name=name: (mount.path / name).touch())
 
     async def get_first_generation() -> int:
-        return (await anext(snapws.AsyncClient(socket).watch(workspace, after=1, path="b"))).generation
+        return (
+            await anext(
+                snapws.AsyncClient(socket).watch(
+                    workspace, after=1, generation_id=get_generation_id(client, workspace, 1), path="b"
+                )
+            )
+        ).generation
 
     assert asyncio.run(get_first_generation()) == 3
     with pytest.raises(snapws.UnavailableError):

@@ -17,6 +17,7 @@ import (
 	"github.com/quillfern/snapws/internal/admin/adminclient"
 	"github.com/quillfern/snapws/internal/admin/objectstore"
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/cellclient"
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/packclient"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
@@ -36,7 +37,8 @@ const withdrawalTimeout = 5 * time.Second
 
 // Summary describes a finished backup.
 type Summary struct {
-	Name        string `json:"name"`
+	Name string `json:"name"`
+	// LogIndex is that of cell 0.
 	LogIndex    uint64 `json:"log_index"`
 	ObjectCount int    `json:"objects"`
 	// WrittenBytes excludes what earlier backups had stored.
@@ -71,19 +73,57 @@ type writer struct {
 	unreadableVersions map[string]uint64
 }
 
-// Create backs up the cluster of the storage node self. If keepCount is positive, it then deletes older backups beyond that count.
+// readMembership replaces the members of members.json, which keeps removed nodes, so that the hold counts a majority of the current ones.
+func (w *writer) readMembership(ctx context.Context) error {
+	status, err := w.cluster.GetClusterStatus(ctx)
+	if err == nil && status.GetLeader() == "" { // The status does not wait for an election or a slow node.
+		ctx, cancel := context.WithTimeout(ctx, 2*holdInterval)
+		defer cancel()
+		_ = w.cluster.Refresh(ctx) // The hold reports the nodes that do not answer.
+	}
+	return err
+}
+
+// Create backs up every cell of the deployment of the storage node self, one after the other and under one name.
+// If keepCount is positive, it then deletes older backups beyond that count. A cell that fails does not keep the others from their backups.
 func Create(ctx context.Context, self *identity.Identity, store objectstore.Store, keepCount int) (Summary, error) {
 	if self.Role != identity.Storage {
 		return Summary{}, apierror.New(apierror.PermissionDenied, "a backup requires the identity of a storage node, and %q has role %q", self.Name, self.Role)
 	}
-	w := &writer{name: newBackupName(), store: store, httpClient: transport.NewClient(self, identity.Storage), writtenSizes: map[string]int64{}}
-	defer w.httpClient.CloseIdleConnections()
-	var err error
-	if w.cluster, err = adminclient.New(self, w.httpClient); err != nil {
+	httpClient := transport.NewClient(self, identity.Storage)
+	defer httpClient.CloseIdleConnections()
+	set, err := adminclient.OpenCells(self, httpClient)
+	if err != nil {
 		return Summary{}, err
 	}
-	w.packs = packclient.New(w.httpClient, w.cluster, self.Zone)
-	if _, err := w.cluster.GetClusterStatus(ctx); err != nil {
+	total := Summary{Name: newBackupName(), LostPacks: []string{}, DamagedPacks: []string{}}
+	var errs []error
+	for index, cells := 0, set.List(); index < len(cells); index++ {
+		w := &writer{name: total.Name, store: objectstore.SelectCell(store, index), httpClient: httpClient, writtenSizes: map[string]int64{}}
+		w.cluster, w.packs = cells[index].Storage, cells[index].Packs
+		summary, err := w.backUpCell(ctx, keepCount)
+		if index == 0 {
+			if total.LogIndex, cells = summary.LogIndex, set.List(); len(cells) > 1 && err == nil {
+				var current []*cellclient.Cell
+				if current, err = set.ListCurrent(ctx); err == nil { // It omits a cell that was never opened.
+					cells = current
+				}
+			}
+		}
+		if err != nil && len(cells) > 1 {
+			err = fmt.Errorf("backup %s lacks cell %d: %w", total.Name, index, err)
+		}
+		errs, total.ObjectCount, total.WrittenBytes = append(errs, err), total.ObjectCount+summary.ObjectCount, total.WrittenBytes+summary.WrittenBytes
+		total.LostPacks, total.DamagedPacks = append(total.LostPacks, summary.LostPacks...), append(total.DamagedPacks, summary.DamagedPacks...)
+	}
+	if err := errors.Join(errs...); err != nil {
+		return Summary{}, err
+	}
+	return total, nil
+}
+
+func (w *writer) backUpCell(ctx context.Context, keepCount int) (Summary, error) {
+	if err := w.readMembership(ctx); err != nil {
 		return Summary{}, err
 	}
 	w.hold = &hold{backupName: w.name, cluster: w.cluster, getService: w.getService}
@@ -92,7 +132,7 @@ func Create(ctx context.Context, self *identity.Identity, store objectstore.Stor
 		return Summary{}, err
 	}
 	defer release()
-	record, err := w.writeBackup(ctx, self.ClusterID)
+	record, err := w.writeBackup(ctx, w.cluster.GetMembership().GetClusterId())
 	if err == nil && keepCount > 0 {
 		err = w.pruneBackups(ctx, record, keepCount)
 	}
@@ -237,9 +277,11 @@ func (w *writer) copySnapshot(parent context.Context, member *pb.Member) (*pb.Ba
 			if err == nil && logIndex > 0 {
 				hasPurged, err = state.HasFinishedPurge(row.GetKey(), row.GetValue())
 			}
-			if err != nil {
+			cellCount, countErr := state.CountCells(row.GetKey(), row.GetValue())
+			if err := cmp.Or(err, countErr); err != nil {
 				return err
 			}
+			record.CellCount = max(record.CellCount, uint32(cellCount))
 			if record.LogIndex = max(record.LogIndex, logIndex); source != nil {
 				packs = append(packs, source)
 			}

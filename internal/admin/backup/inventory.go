@@ -7,16 +7,17 @@ import (
 	"log/slog"
 	"maps"
 	"path"
-	"regexp"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/admin/objectstore"
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/lazyregexp"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 // unfinishedObjectPattern matches the temporary file that a killed backup leaves in a directory.
-var unfinishedObjectPattern = regexp.MustCompile(`^(` + pageKind + `/\.[0-9a-f]{64}|` + packKind + `/\.[0-9a-f]{32})[0-9]+$`)
+var unfinishedObjectPattern = lazyregexp.New(`^(` + pageKind + `/\.[0-9a-f]{64}|` + packKind + `/\.[0-9a-f]{32})[0-9]+$`)
 
 // An inventory is the content of a location at one time.
 type inventory struct {
@@ -47,7 +48,7 @@ func listObjects(ctx context.Context, store objectstore.Store) (map[string]int64
 		maps.Copy(sizes, listed)
 	}
 	maps.DeleteFunc(sizes, func(name string, _ int64) bool {
-		return !isBackupObject(name) && !unfinishedObjectPattern.MatchString(name)
+		return !isBackupObject(name) && !unfinishedObjectPattern.Get().MatchString(name)
 	})
 	return sizes, nil
 }
@@ -92,21 +93,39 @@ func assignSequences(records []*pb.BackupRecord) {
 	}
 }
 
-// List returns the names of the complete backups in store, oldest first.
-func List(ctx context.Context, store objectstore.Store) ([]string, error) {
-	content, err := readRecords(ctx, store)
-	if err != nil {
-		return nil, err
+// readCells returns the result of readRecords for cell 0, for each cell that one of its backups counts, and for each next one that has a backup.
+func readCells(ctx context.Context, store objectstore.Store) (cells []*inventory, _ error) {
+	for cellCount := 1; ; {
+		content, err := readRecords(ctx, objectstore.SelectCell(store, len(cells)))
+		if err != nil {
+			return nil, err
+		} else if content.isEmpty() && len(cells) >= cellCount {
+			return cells, nil
+		}
+		for _, record := range content.records {
+			cellCount = max(cellCount, min(int(record.GetCellCount()), id.MaxCellCount))
+		}
+		cells = append(cells, content)
 	}
-	for _, err := range content.damagedRecords {
-		slog.Warn("a backup is not listed", "error", err)
-	}
-	names := []string{}
-	for _, record := range content.records {
-		names = append(names, record.GetName())
-	}
-	return names, nil
 }
+
+// List returns the names of each cell's complete backups in store, oldest first. It includes cell 0 even if that has none.
+func List(ctx context.Context, store objectstore.Store) (namesByCell [][]string, _ error) {
+	cells, err := readCells(ctx, store)
+	for _, content := range cells {
+		for _, err := range content.damagedRecords {
+			slog.Warn("a backup is not listed", "error", err)
+		}
+		names := []string{}
+		for _, record := range content.records {
+			names = append(names, record.GetName())
+		}
+		namesByCell = append(namesByCell, names)
+	}
+	return namesByCell, err
+}
+
+func (i *inventory) isEmpty() bool { return len(i.records)+len(i.damagedRecords) == 0 }
 
 // getNewest returns nil for a location without backups.
 func (i *inventory) getNewest() *pb.BackupRecord {

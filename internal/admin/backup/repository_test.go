@@ -130,7 +130,7 @@ func TestFlippedVersionOfARecordWithoutAChecksumIsDamage(t *testing.T) {
 		require.NoError(t, store.Put(t.Context(), recordKind+"/"+other, append([]byte(`{"format_version": `), '1'^1<<bit, '}')))
 		names, err := List(t.Context(), store)
 		require.NoError(t, err)
-		require.Equal(t, []string{intact}, names)
+		require.Equal(t, [][]string{{intact}}, names)
 	}
 
 	// Pruning must not take the record of a newer format for a damaged one.
@@ -153,5 +153,5 @@ func TestBackupOfTheFirstReleaseCanFollowALaterReleasesBackup(t *testing.T) {
 	}
 	names, err := List(t.Context(), store)
 	require.NoError(t, err)
-	require.Equal(t, expected, names)
+	require.Equal(t, [][]string{expected}, names)
 }

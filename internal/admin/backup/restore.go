@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/internal/admin/objectstore"
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/pack"
@@ -27,6 +29,9 @@ func Restore(ctx context.Context, store objectstore.Store, dataDirectory, identi
 	record, err := readRecord(ctx, store, membership.GetBackupName())
 	if err != nil {
 		return err
+	}
+	if actual, expected := format.GetCell(record.GetClusterId()), format.GetCell(membership.GetClusterId()); actual != expected {
+		return apierror.New(apierror.InvalidArgument, "backup %q is of cell %d, expected cell %d", record.GetName(), actual, expected)
 	}
 	logIndex := computeFirstLogIndex(record.GetLogIndex(), membership.GetClusterId())
 	return consensus.BootstrapFromState(dataDirectory, identityDirectory, nodeID, membership, logIndex, func(write func(key, value []byte) error) error {

@@ -30,6 +30,8 @@ type Report struct {
 
 type verifier struct {
 	store objectstore.Store
+	// scratch, if set, receives the index of each intact pack.
+	scratch *scratchState
 	// pagePacks has the packs that each page lists, and pageIndexes the log index that it holds.
 	pageIndexes map[string]uint64
 	pagePacks   map[string][]*pb.Pack
@@ -42,14 +44,37 @@ func newVerifier(store objectstore.Store) *verifier {
 	return &verifier{store: store, pageIndexes: map[string]uint64{}, pagePacks: map[string][]*pb.Pack{}, verdicts: map[string]error{}}
 }
 
-// Verify reads each object that a restore of any backup in store would read. An error means that the check did not finish.
+// Verify reads each object that a restore of any backup in store would read, and finds each chunk of each retained file in them.
+// An error means that the check did not finish.
 func Verify(ctx context.Context, store objectstore.Store) (Report, error) {
-	content, err := readRecords(ctx, store)
+	cells, err := readCells(ctx, store)
 	if err != nil {
 		return Report{}, err
+	} else if cells[0].isEmpty() {
+		return Report{}, apierror.New(apierror.NotFound, noBackupMessage)
 	}
-	if len(content.records)+len(content.damagedRecords) == 0 {
-		return Report{}, apierror.New(apierror.NotFound, "the location has no backup")
+	var total Report
+	for cell, content := range cells {
+		report, err := verifyCell(ctx, objectstore.SelectCell(store, cell), content)
+		if err != nil {
+			return Report{}, err
+		} else if cell == 0 {
+			total = report
+			continue
+		}
+		for _, problem := range report.Problems {
+			total.Problems = append(total.Problems, fmt.Sprintf("cell %d: %s", cell, problem))
+		}
+		total.IsIntact, total.ObjectCount = total.IsIntact && report.IsIntact, total.ObjectCount+report.ObjectCount
+	}
+	return total, nil
+}
+
+const noBackupMessage = "the location has no backup"
+
+func verifyCell(ctx context.Context, store objectstore.Store, content *inventory) (_ Report, err error) {
+	if content.isEmpty() {
+		return Report{Problems: []string{noBackupMessage}}, nil
 	}
 	report := Report{Backups: []string{}, Problems: []string{}}
 	for _, name := range slices.Sorted(maps.Keys(content.damagedRecords)) {
@@ -57,12 +82,21 @@ func Verify(ctx context.Context, store objectstore.Store) (Report, error) {
 	}
 	progress.From(ctx).Begin("verifying", 0)
 	v := newVerifier(store)
+	if v.scratch, err = openScratchState(); err != nil {
+		return Report{}, err
+	}
+	defer v.scratch.close()
 	for _, record := range content.records {
 		problems, err := v.verifyBackup(ctx, record)
-		if err != nil {
+		if err == nil && len(problems) == 0 {
+			problems, err = v.checkRetainedFiles(ctx, record)
+		}
+		if apierror.HasCode(err, apierror.NotFound) { // A page has disappeared since its check.
+			problems = append(problems, fmt.Sprintf("backup %q: %v", record.GetName(), err))
+		} else if err != nil {
 			return Report{}, err
 		}
-		if problems = append(problems, v.describeLostPacks(record)...); len(problems) > 0 {
+		if len(problems) > 0 {
 			if _, err := readRecord(ctx, store, record.GetName()); apierror.HasCode(err, apierror.NotFound) {
 				continue // Another backup pruned it meanwhile.
 			}
@@ -93,8 +127,11 @@ func (v *verifier) verifyBackup(ctx context.Context, record *pb.BackupRecord) (p
 	packs := slices.Sorted(maps.Keys(layouts))
 	if err := v.checkObjects(ctx, packs, func(ctx context.Context, name string) error {
 		defer progress.From(ctx).Add(int64(layouts[name].GetPackSize()))
-		_, err := readPack(ctx, v.store, name, layouts[name])
-		return err
+		data, err := readPack(ctx, v.store, name, layouts[name])
+		if err != nil || v.scratch == nil {
+			return err
+		}
+		return v.scratch.saveIndex(name, data[layouts[name].FrameBytes:])
 	}); err != nil {
 		return nil, err
 	}
@@ -107,25 +144,6 @@ func (v *verifier) verifyBackup(ctx context.Context, record *pb.BackupRecord) (p
 		problems = append(problems, err.Error())
 	}
 	return problems, nil
-}
-
-// describeLostPacks returns a problem for each pack that a restore of record would lack, wholly or in part. It follows verifyBackup.
-// Pruning does not call it, because another backup of the same cluster would lack those packs too.
-func (v *verifier) describeLostPacks(record *pb.BackupRecord) (problems []string) {
-	isLost := map[string]bool{}
-	for _, name := range record.GetLostPacks() {
-		isLost[name] = true
-	}
-	for _, object := range record.GetObjects() {
-		for _, source := range v.pagePacks[object] {
-			// The first release accepted invalid pack records, but no file whose chunk is only in one.
-			if _, err := pack.ParseLayout(source); err == nil && isLost[getPackName(source)] {
-				problems = append(problems, fmt.Sprintf("backup %q: the cluster had lost %s, so files that need its missing chunks are unreadable after a restore",
-					record.GetName(), getPackName(source)))
-			}
-		}
-	}
-	return problems
 }
 
 // checkObjects adds the verdicts that names lack.

@@ -17,9 +17,11 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/cluster/identity"
-	"github.com/quillfern/snapws/internal/executor/runner"
+	"github.com/quillfern/snapws/internal/executor/device"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/overlay"
 	"github.com/quillfern/snapws/internal/executor/snapshot/plaincopy"
+	"github.com/quillfern/snapws/internal/runner"
 )
 
 const (
@@ -76,12 +78,11 @@ func Run(ctx context.Context, config Config) Report {
 	if probeDirectory, err := os.MkdirTemp(directory, "snapws-doctor-"); err != nil {
 		report.Checks = append(report.Checks, Check{"disk", Failed, err.Error()})
 	} else {
-		backendCheck, sizeLimitErr := checkOverlay(probeDirectory)
+		backendCheck, traits := checkOverlay(probeDirectory)
 		if backendCheck.Status == Passed {
 			report.Backend = overlay.Name
 		}
-		report.Checks = append(report.Checks, backendCheck, checkSizeLimits(sizeLimitErr),
-			checkFUSE(), checkNamespaces(), checkOpenFiles(probeDirectory), checkDisk(directory))
+		report.Checks = append(report.Checks, backendCheck, checkFUSE(traits), checkNamespaces(), checkOpenFiles(probeDirectory), checkDisk(directory))
 		_ = os.RemoveAll(probeDirectory) // What remains is empty and harmless.
 	}
 	if config.Identity != (identity.Source{}) {
@@ -106,33 +107,30 @@ func checkPrivilege() Check {
 	return Check{"privilege", Passed, fmt.Sprintf("user %d has CAP_SYS_ADMIN", os.Geteuid())}
 }
 
-// checkOverlay opens the backend as an executor does, which mounts a trial snapshot and a trial volume.
-func checkOverlay(directory string) (_ Check, sizeLimitErr error) {
+// checkOverlay opens the backend as an executor does, which mounts a trial snapshot and a trial pool.
+func checkOverlay(directory string) (Check, snapshot.Traits) {
 	backend, err := overlay.Open(directory, overlay.Options{})
 	if err != nil {
-		return Check{"overlay", Warning, "each mount will be a full copy: " + err.Error()}, errors.New("they need the overlay backend")
+		return Check{"overlay", Warning, "each mount will be a full copy, without a size limit: " + err.Error()}, snapshot.Traits{CopiesFiles: true}
 	}
-	detail := "overlayfs over EROFS works"
-	if backend.UsesLoopDevices() {
+	detail := "overlayfs over EROFS works, with a Btrfs pool"
+	if backend.GetTraits().UsesLoopDevices {
 		detail += ", through loop devices: this kernel or file system cannot safely read an image from a file"
 	}
-	sizeLimitErr = backend.PrepareSizeLimits(0)
-	return newCheck("overlay", detail, Warning, backend.Close()), sizeLimitErr
+	return newCheck("overlay", detail, Warning, backend.Close()), backend.GetTraits()
 }
 
-func checkSizeLimits(err error) Check {
-	if err != nil {
-		return Check{"volumes", Warning, "mounts will have no size limit, so one run can fill the disk: " + err.Error()}
-	}
-	return Check{"volumes", Passed, "ext4 on loop devices works, for size limits"}
-}
-
-func checkFUSE() Check {
-	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	if err != nil {
+// checkFUSE says which kind of mount a caller without options gets from a backend with traits.
+func checkFUSE(traits snapshot.Traits) Check {
+	switch supportsStandby, err := device.CheckSupport(); {
+	case err != nil:
 		return Check{"fuse", Warning, "without FUSE, every mount waits for all of its content: " + err.Error()}
+	case !supportsStandby:
+		return Check{"fuse", Passed, "mounts without --lazy are complete, because this kernel lacks FUSE_NOTIFY_RESEND (Linux 6.9)"}
+	case !traits.SwitchesVirtualFiles:
+		return Check{"fuse", Passed, "mounts without --lazy are complete, because the overlay backend or loop devices are not available"}
 	}
-	return newCheck("fuse", "/dev/fuse is usable, for mounts on demand", Warning, device.Close())
+	return Check{"fuse", Passed, "mounts are on demand, unless the executor has --complete-mounts or --external-device-server"}
 }
 
 func checkNamespaces() Check {
@@ -175,7 +173,9 @@ func checkExecutor(ctx context.Context, socket string) Check {
 	readyCount := len(slices.DeleteFunc(slices.Clone(status.Nodes), func(node client.Node) bool { return node.State != client.StateReady }))
 	check := newCheck("executor",
 		fmt.Sprintf("%q sees %d of %d storage nodes ready, with leader %s", socket, readyCount, len(status.Nodes), cmp.Or(status.Leader, "none")), Failed, err)
-	if err == nil && status.Leader == "" {
+	if status.Problem != "" {
+		check = newCheck("executor", "", Failed, errors.New(status.Problem))
+	} else if err == nil && status.Leader == "" {
 		check.Status = Failed
 	} else if err == nil && readyCount < len(status.Nodes) {
 		check.Status = Warning

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/executor"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/platform/socketpath"
 	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/proto/pb"
@@ -33,6 +34,7 @@ func checkIdentity(ctx context.Context, config Config) []Check {
 	}
 	expiry, expiryErr := self.GetExpiry()
 	members, membersErr := listStorageNodes(config)
+	members = append(members, listOtherCells(config)...)
 	tlsConfig, tlsErr := self.NewClientConfig(identity.Storage, "")
 	certificate := newCheck("certificate", fmt.Sprintf("%s %s in zone %s, valid until %s", self.Role, self.Name, self.Zone, expiry.Format(time.DateOnly)),
 		Failed, errors.Join(expiryErr, membersErr, tlsErr))
@@ -75,6 +77,21 @@ func listStorageNodes(config Config) (members []*pb.Member, err error) {
 		return nil, cmp.Or(err, errors.New("--cert-file needs --storage-address"))
 	}
 	return members, nil
+}
+
+// listOtherCells returns the storage nodes outside of the identity's own cell, as the node has saved them.
+func listOtherCells(config Config) (members []*pb.Member) {
+	for cell := range id.MaxCellCount {
+		for _, directory := range []string{config.DataDirectory, config.Identity.Directory} {
+			if directory == "" {
+				continue
+			} else if membership, err := identity.ReadMembership(identity.GetCellDirectory(directory, cell)); err == nil {
+				members = append(members, membership.GetMembers()...)
+				break
+			}
+		}
+	}
+	return members
 }
 
 // probeNode sends a request, because in TLS 1.3 a client learns only then that its certificate was refused.

@@ -19,6 +19,7 @@ import (
 	"github.com/quillfern/snapws/internal/admin/objectstore"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
@@ -28,15 +29,29 @@ import (
 // Authority is a cluster's CA, with the storage addresses that it gives to new nodes.
 type Authority struct {
 	*identity.Authority
-	Membership *pb.Membership
-	directory  string
+	// Cells is by index.
+	Cells     []*pb.Membership
+	directory string
 }
 
 // CreateAuthority creates a new cluster's CA in directory. It assigns the founding members' IDs.
 // backupName is the backup that they start from, or empty.
 func CreateAuthority(directory string, members []*pb.Member, backupName string) (*Authority, error) {
+	membership, err := newFoundingMembership(0, members, backupName)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := identity.CreateAuthority(directory)
+	if err != nil {
+		return nil, err
+	}
+	membership.ClusterId = authority.ClusterID()
+	return &Authority{authority, []*pb.Membership{membership}, directory}, identity.WriteMembership(directory, membership)
+}
+
+func newFoundingMembership(cell int, members []*pb.Member, backupName string) (*pb.Membership, error) {
 	for index, member := range members {
-		member.Id = uint64(index + 1)
+		member.Id = uint64(cell*founderIDsPerCell + index + 1)
 		if err := validateMember(member); err != nil {
 			return nil, err
 		}
@@ -45,12 +60,7 @@ func CreateAuthority(directory string, members []*pb.Member, backupName string) 
 	if _, err := replica.NewGenesis(membership); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%w", err)
 	}
-	authority, err := identity.CreateAuthority(directory)
-	if err != nil {
-		return nil, err
-	}
-	membership.ClusterId = authority.ClusterID()
-	return &Authority{authority, membership, directory}, identity.WriteMembership(directory, membership)
+	return membership, nil
 }
 
 // LoadAuthority reads what CreateAuthority wrote.
@@ -61,8 +71,8 @@ func LoadAuthority(directory string) (*Authority, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	membership, err := identity.ReadMembership(directory)
-	return &Authority{authority, membership, directory}, err
+	cells, err := readCells(directory)
+	return &Authority{authority, cells, directory}, err
 }
 
 func validateMember(member *pb.Member) error {
@@ -84,19 +94,22 @@ func (a *Authority) IssueIdentity(directory string, subject identity.Subject, va
 	if err := a.Issue(directory, subject, validity); err != nil {
 		return err
 	}
-	return identity.WriteMembership(directory, a.buildNodeMembership(directory, subject.Name))
+	if err := identity.WriteMembership(directory, buildNodeMembership(a.Cells[a.findCell(directory, subject)], directory, subject.Name)); err != nil {
+		return err
+	}
+	return a.WriteOtherCells(directory)
 }
 
 // buildNodeMembership returns the CA's list for a node. If RegisterMember gave its address to another node, which may
 // never have joined, the node keeps its own entry from directory: it cannot start without one.
-func (a *Authority) buildNodeMembership(directory, name string) *pb.Membership {
+func buildNodeMembership(listed *pb.Membership, directory, name string) *pb.Membership {
 	hasName := func(member *pb.Member) bool { return member.GetName() == name }
 	previous, _ := identity.ReadMembership(directory) // A new identity has none.
 	index := slices.IndexFunc(previous.GetMembers(), hasName)
-	if index < 0 || slices.ContainsFunc(a.Membership.GetMembers(), hasName) {
-		return a.Membership
+	if index < 0 || slices.ContainsFunc(listed.GetMembers(), hasName) {
+		return listed
 	}
-	own, membership := previous.GetMembers()[index], proto.CloneOf(a.Membership)
+	own, membership := previous.GetMembers()[index], proto.CloneOf(listed)
 	membership.Members = append(slices.DeleteFunc(membership.Members, func(other *pb.Member) bool { return other.GetAddress() == own.GetAddress() }), own)
 	return membership
 }
@@ -167,7 +180,7 @@ func Bootstrap(ctx context.Context, identityDirectory, dataDirectory, backupLoca
 		var store objectstore.Store
 		if store, err = objectstore.Open(backupLocation); err == nil {
 			err = runForOwner(identityDirectory, dataDirectory, func() error {
-				return backup.Restore(ctx, store, dataDirectory, identityDirectory, nodeID, membership)
+				return backup.Restore(ctx, objectstore.SelectCell(store, format.GetCell(membership.GetClusterId())), dataDirectory, identityDirectory, nodeID, membership)
 			})
 		}
 	}

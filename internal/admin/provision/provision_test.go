@@ -16,7 +16,7 @@ func TestRenewalKeepsAMemberWhoseAddressWasIssuedAgain(t *testing.T) {
 	require.NoError(t, err)
 	nodeDirectory := authority.GetNodeDirectory(subject.Name)
 	require.NoError(t, authority.IssueIdentity(nodeDirectory, subject, time.Hour))
-	authority, err = RegisterMember(directory, &pb.Member{Name: "mistyped", Zone: "a", Address: "127.0.0.1:1"})
+	authority, err = RegisterMember(directory, 0, &pb.Member{Name: "mistyped", Zone: "a", Address: "127.0.0.1:1"})
 	require.NoError(t, err)
 	require.NoError(t, authority.IssueIdentity(nodeDirectory, subject, time.Hour))
 	membership, err := identity.ReadMembership(nodeDirectory)

@@ -9,6 +9,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -121,3 +122,14 @@ func writeKeyPair(path string, template *x509.Certificate, issuer *tls.Certifica
 func encodeCertificate(raw []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: raw})
 }
+
+// IssueLoopbackCertificate writes to path the key and the certificate of a TLS server on this machine. No node accepts it as an identity.
+func (a *Authority) IssueLoopbackCertificate(path string, validity time.Duration) error {
+	return writeKeyPair(path, &x509.Certificate{
+		Subject: pkix.Name{CommonName: "localhost"}, DNSNames: []string{"localhost"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}, &a.certificate, validity)
+}
+
+// GetTrustFile returns the file of the CAs in a node's identity directory.
+func GetTrustFile(nodeDirectory string) string { return filepath.Join(nodeDirectory, trustFileName) }

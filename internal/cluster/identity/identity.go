@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/platform/durable"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -132,4 +133,18 @@ func ReadMembership(directory string) (*pb.Membership, error) {
 		return nil, fmt.Errorf("%q lists no storage node", path)
 	}
 	return membership, nil
+}
+
+// GetCellDirectory returns where directory has the membership of a cell other than that of its own members.json.
+func GetCellDirectory(directory string, cell int) string {
+	return filepath.Join(directory, "cells", strconv.Itoa(cell))
+}
+
+// WriteCell stores the membership of another cell in directory.
+func WriteCell(directory string, membership *pb.Membership) error {
+	cellDirectory := GetCellDirectory(directory, format.GetCell(membership.GetClusterId()))
+	if err := durable.MakeDirectories(cellDirectory, 0o755); err != nil {
+		return err
+	}
+	return WriteMembership(cellDirectory, membership)
 }

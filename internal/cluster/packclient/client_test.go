@@ -23,6 +23,7 @@ import (
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/packstore/packtest"
 	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/test/integration"
 )
 
 func getFetchedBytes() float64 {
@@ -150,6 +151,7 @@ type deadlineWriter struct{ http.ResponseWriter }
 func (deadlineWriter) SetWriteDeadline(time.Time) error { return nil }
 
 func TestReadsSurviveFaultyHolders(t *testing.T) {
+	integration.RequireTag(t)
 	for name, injectFault := range map[string]func(first, second *packtest.Node){
 		"dead":        func(first, second *packtest.Node) { first.Intercept(packtest.Drop); second.Intercept(packtest.Drop) },
 		"silent":      func(first, second *packtest.Node) { first.Intercept(packtest.Hang); second.Intercept(packtest.Hang) },

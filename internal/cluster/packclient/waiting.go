@@ -14,6 +14,8 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/hedge"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/format/redundancy"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -51,19 +53,55 @@ func acquireBulkSlot(ctx context.Context, slots *semaphore.Weighted) (release fu
 
 // WarmConnections spares the next waiting reads a handshake with any member.
 func (c *Client) WarmConnections(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(WithWaitingRead(ctx), readStallTimeout)
-	defer cancel()
 	var group sync.WaitGroup
 	for _, member := range c.cluster.GetMembership().GetMembers() {
 		for range warmConnectionCount {
-			group.Go(func() {
-				if request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+member.GetAddress()+ShardPathPrefix, nil); err == nil {
-					_ = c.sendRequest(member, request, func(*http.Response) error { return nil }) // The path names no shard.
-				}
-			})
+			group.Go(func() { c.probeMember(ctx, member) })
 		}
 	}
 	group.Wait()
+}
+
+// ReachesEveryPack reports whether all members but f answer a waiting read. By I1, those can rebuild any pack. It makes one attempt.
+func (c *Client) ReachesEveryPack(ctx context.Context) bool {
+	membership := c.cluster.GetMembership()
+	members := membership.GetMembers()
+	results := make(chan bool, len(members))
+	for _, member := range members {
+		go func() { results <- c.probeMember(context.WithoutCancel(ctx), member) }() // Canceling a request would close its connection.
+	}
+	for allowedCount, pendingCount := redundancy.CountToleratedFailures(membership), len(members); pendingCount > allowedCount; pendingCount-- {
+		select {
+		case hasAnswered := <-results:
+			if !hasAnswered {
+				allowedCount--
+			}
+		case <-ctx.Done():
+			return false
+		}
+		if allowedCount < 0 {
+			return false
+		}
+	}
+	return len(members) > 0
+}
+
+// probeMember reports whether member answers on a connection for waiting reads.
+func (c *Client) probeMember(ctx context.Context, member *pb.Member) (hasAnswered bool) {
+	ctx, cancel := context.WithTimeout(ctx, readStallTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+member.GetAddress()+ShardPathPrefix, nil)
+	if err != nil || failpoint.Inject(ctx, "packclient.probe-member") != nil {
+		return false
+	}
+	request.Header.Set(WaitingReadHeader, "1")
+	response, err := c.WaitingReadClient.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, io.LimitReader(response.Body, maxMessageSize))
+	return err == nil && response.StatusCode == http.StatusNotFound // The path names no shard.
 }
 
 // extractChunks has a holder decode the one frame of chunks. It is not done if the whole frame is as cheap, or if it failed.

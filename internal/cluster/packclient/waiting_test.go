@@ -10,6 +10,7 @@ import (
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/packstore/packtest"
+	"github.com/quillfern/snapws/test/integration"
 )
 
 func locateAll(t *testing.T, cluster *packtest.Cluster, workspace packtest.Workspace) []packclient.Location {
@@ -54,6 +55,7 @@ func TestWaitingReadTakesOneRequestAndOnlyItsBytes(t *testing.T) {
 }
 
 func TestWaitingReadsSurviveFaultyAndOldHolders(t *testing.T) {
+	integration.RequireTag(t)
 	ignoreExtraction := func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		query := request.URL.Query()
 		query.Del(packclient.ExtractParameter)
@@ -71,5 +73,13 @@ func TestWaitingReadsSurviveFaultyAndOldHolders(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestEveryPackIsReachableWithAllMembersButF(t *testing.T) {
+	cluster := packtest.Start(t, 5, packstore.Config{})
+	for failedCount, node := range cluster.Nodes[:4] {
+		require.Equal(t, failedCount <= 2, cluster.Client.ReachesEveryPack(t.Context()), "with %d failed nodes", failedCount)
+		node.Intercept(packtest.Drop)
 	}
 }

@@ -5,16 +5,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -29,8 +26,6 @@ import (
 const (
 	// outageTimeout ends a call whose context has no deadline, once storage has been unavailable that long.
 	outageTimeout = 10 * time.Second
-	// MembershipPollPeriod is how long a node delays its answer to a poll while the membership is unchanged.
-	MembershipPollPeriod = 5 * time.Second
 	// A retry adds to a busy node's load, so it waits busyDelayFactor times as long as one during an election.
 	busyDelayFactor = 32
 	maxBusyDelay    = 4 * time.Second
@@ -47,39 +42,39 @@ type node struct {
 	// nextPollAt is by the known leader's ID in the poll, because a long poll reports only another leader. Client.mutex guards it.
 	nextPollAt map[uint64]time.Time
 	route      route
-	// isSilent says that the node's last loss poll failed after more than lossProbeTimeout, and that it has answered no probe since.
-	isSilent atomic.Bool
 }
 
 // Client is safe for concurrent use.
 type Client struct {
-	self          *identity.Identity
-	httpClient    *http.Client
-	mounts        mountThrottle
-	revocations   revocations
-	dataDirectory string
-	health        *health.Tracker
-	changePolls   singleflight.Group
-	lossPolls     singleflight.Group
-	// lossProbeTimeout is how long a mount waits for a node that has isSilent set.
-	lossProbeTimeout time.Duration
+	self              *identity.Identity
+	httpClient        *http.Client
+	sender            cellSender
+	mounts            mountThrottle
+	revocations       revocations
+	dataDirectory     string
+	identityDirectory string
+	onOtherCells      func([]*pb.Membership)
+	health            *health.Tracker
+	changePolls       singleflight.Group
 
 	mutex      sync.Mutex
 	membership *pb.Membership
 	// mayHaveLostChunks is never reset.
 	mayHaveLostChunks bool
-	// lossPollIndex is the index of the membership change for which discoverLoss has polled.
-	lossPollIndex uint64
 	// membershipIndex is a log index at which membership was current, or 0. confirmedIndex is that of the last confirmed one.
 	membershipIndex uint64
 	confirmedIndex  uint64
 	fenceIndex      uint64
+	clusterEpoch    []byte
 	savedMembers    []*pb.Member
 	nodes           []*node
 	observedIndex   uint64
 	clock           int64
 	formatVersion   uint32
 	leader          leaderGuess
+	heartbeat       heartbeat
+	// outageCause is the last GetNodeStatusResponse.outage_cause since a node reported a leader.
+	outageCause string
 }
 
 // New returns a client for the storage nodes listed in the identity's directory.
@@ -90,8 +85,9 @@ func New(self *identity.Identity, httpClient *http.Client) (*Client, error) {
 // NewWithOptions is New with more sources of addresses.
 func NewWithOptions(self *identity.Identity, httpClient *http.Client, options Options) (*Client, error) {
 	client := &Client{self: self, httpClient: httpClient, dataDirectory: options.DataDirectory, leader: leaderGuess{changed: make(chan struct{})}}
-	client.health, client.lossProbeTimeout = health.NewTracker(nil), defaultLossProbeTimeout
-	client.mounts.slots = semaphore.NewWeighted(maxThrottledMounts)
+	client.sender.httpClient = httpClient
+	client.health, client.mounts, client.heartbeat = health.NewTracker(nil), newMountThrottle(), newHeartbeat()
+	client.identityDirectory, client.onOtherCells = cmp.Or(options.IdentityDirectory, self.Directory), options.OnOtherCells
 	if err := client.loadMembership(options); err != nil {
 		return nil, err
 	}
@@ -142,38 +138,6 @@ func (c *Client) listNodes() []*node {
 // GetHealth returns the tracker that receives the leader's reports.
 func (c *Client) GetHealth() *health.Tracker { return c.health }
 
-// Run keeps the membership and the log clock current until ctx ends. One long poll is always outstanding,
-// because an operator can replace every node that the client knows within a second.
-func (c *Client) Run(ctx context.Context) error {
-	for {
-		start, delay := time.Now(), minPollInterval
-		status, err := c.pollMembership(ctx)
-		if err != nil && ctx.Err() == nil {
-			slog.Warn("cannot refresh the storage membership", "error", err)
-		}
-		if status.GetNode().GetSupportedFormatVersion() < format.StateVersion3 { // It failed, or an older build answered at once.
-			delay = max(delay, MembershipPollPeriod-time.Since(start))
-		}
-		if sleep(ctx, delay) != nil {
-			return nil //nolint:nilerr // Cancellation is the normal end.
-		}
-	}
-}
-
-// pollMembership is Refresh, but waits for a change of a confirmed membership.
-func (c *Client) pollMembership(ctx context.Context) (*pb.GetNodeStatusResponse, error) {
-	c.mutex.Lock()
-	membershipIndex, fenceIndex := c.confirmedIndex, c.fenceIndex
-	c.mutex.Unlock()
-	var options readOptions
-	if membershipIndex != 0 {
-		options.hedgeDelay = MembershipPollPeriod + maxPollInterval
-	}
-	return readWithOptions(ctx, c, options, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.GetNodeStatusResponse, error) {
-		return requireLeader(c.getNodeStatus(ctx, api, &pb.GetNodeStatusRequest{KnownMembershipIndex: membershipIndex, KnownFenceIndex: fenceIndex}))
-	})
-}
-
 // Refresh reads the membership, the leader and the log clock from a node that knows a leader.
 func (c *Client) Refresh(ctx context.Context) error {
 	_, err := Read(ctx, c, c.getCurrentStatus)
@@ -190,6 +154,11 @@ func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageService
 	if err != nil {
 		return nil, err
 	}
+	if err := c.checkCell(status); err != nil {
+		return nil, err
+	} else if c.onOtherCells != nil {
+		c.onOtherCells(status.GetOtherCells())
+	}
 	isRestored := known.isAfter(status)
 	if isRestored && !request.GetIsLinearizable() {
 		// The node may be stale. Only a linearizable status proves that the log was replaced.
@@ -202,8 +171,7 @@ func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageService
 	}
 	c.forgetLostHistory(status, isRestored)
 	c.revocations.update(status)
-	// An older build reports its applied membership, and no index for it.
-	if index := cmp.Or(status.GetMembershipIndex(), status.GetNode().GetAppliedIndex()); status.GetLeaderId() != 0 {
+	if index := status.GetMembershipIndex(); status.GetLeaderId() != 0 {
 		c.UpdateMembership(status.GetMembership(), index)
 	} else {
 		c.addUnconfirmedMembership(status.GetMembership(), index)
@@ -212,6 +180,9 @@ func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageService
 	defer c.mutex.Unlock()
 	c.clock, c.formatVersion = max(c.clock, status.GetClock()), max(c.formatVersion, status.GetFormatVersion())
 	c.mayHaveLostChunks = c.mayHaveLostChunks || status.GetMayHaveLostChunks()
+	if status.GetLeaderId() != 0 || status.GetOutageCause() != "" {
+		c.outageCause = status.GetOutageCause()
+	}
 	if status.GetLeaderId() != 0 && status.GetTerm() >= c.leader.term {
 		c.leader.term = status.GetTerm()
 		c.leader.confirm(status.GetLeaderId())
@@ -229,10 +200,9 @@ func (c *Client) MayHaveLostChunks() bool {
 // logEpoch has the values that decrease only if a backup is restored.
 type logEpoch struct{ fenceIndex, term uint64 }
 
-// isAfter reports whether status names a leader, and has a lower fence index or term. A build that supports only version 2 reports no fence index.
+// isAfter reports whether status names a leader, and has a lower fence index or term.
 func (e logEpoch) isAfter(status *pb.GetNodeStatusResponse) bool {
-	return status.GetLeaderId() != 0 && status.GetNode().GetSupportedFormatVersion() >= format.StateVersion3 &&
-		cmp.Or(cmp.Compare(e.fenceIndex, status.GetFenceIndex()), cmp.Compare(e.term, status.GetTerm())) > 0
+	return status.GetLeaderId() != 0 && cmp.Or(cmp.Compare(e.fenceIndex, status.GetFenceIndex()), cmp.Compare(e.term, status.GetTerm())) > 0
 }
 
 // forgetLostHistory resets the log positions by which the client orders statuses and results, if storage has recovered from a loss since the last call.
@@ -246,6 +216,9 @@ func (c *Client) forgetLostHistory(status *pb.GetNodeStatusResponse, isRestored 
 		c.fenceIndex, c.membershipIndex, c.confirmedIndex, c.observedIndex, c.leader.term = fenceIndex, 0, 0, 0, 0
 		c.revocations.index.Store(0)
 	}
+	if status.GetFenceIndex() == c.fenceIndex && !format.IsRestoredEpoch(status.GetClusterEpoch()) {
+		c.clusterEpoch = format.GetClusterEpoch(status.GetClusterEpoch(), c.fenceIndex)
+	}
 }
 
 // classifyError converts an RPC's error, and reports whether another attempt can succeed.
@@ -257,7 +230,7 @@ func classifyError(err error) (coded *apierror.Error, retryable bool) {
 		}
 		coded = apierror.From(err)
 	}
-	return coded, coded.Code == apierror.NotLeader || coded.Code.IsRetryable() && coded.Code != apierror.NoSpace
+	return coded, coded.Code == apierror.NotLeader || coded.Code.IsRetryable() && coded.Code != apierror.NoSpace && !coded.IsWrongCell
 }
 
 var retryPolicy = retry.Policy{InitialDelay: 2 * time.Millisecond, Multiplier: 1.3, MaxDelay: 500 * time.Millisecond}

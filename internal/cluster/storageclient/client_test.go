@@ -15,14 +15,15 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
+	"github.com/quillfern/snapws/test/integration"
 )
 
 // fakeCluster has three nodes in distinct zones. The client is in the zone of node 1.
 type fakeCluster struct {
-	supportedVersion atomic.Uint32
-	leaderID         atomic.Uint64
+	leaderID atomic.Uint64
 	// silentID accepts requests and never answers.
 	silentID      atomic.Uint64
 	proposalCount atomic.Int64
@@ -32,11 +33,6 @@ type fakeCluster struct {
 	client        *Client
 
 	membershipChangeIndex atomic.Uint64
-	linearizablePollCount atomic.Int64
-	// lossReporterID sets may_have_lost_chunks in a linearizable status.
-	lossReporterID atomic.Uint64
-	// pollRefuserID fails each linearizable status.
-	pollRefuserID atomic.Uint64
 }
 
 type fakeNode struct {
@@ -60,15 +56,8 @@ func (n fakeNode) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRe
 		time.Sleep(time.Millisecond)
 	}
 	leaderID := n.cluster.leaderID.Load()
-	status := &pb.NodeStatus{State: "ready", SupportedFormatVersion: n.cluster.supportedVersion.Load()}
+	status := &pb.NodeStatus{State: "ready"}
 	response := &pb.GetNodeStatusResponse{LeaderId: leaderID, Term: leaderID, Node: status}
-	if request.GetIsLinearizable() {
-		n.cluster.linearizablePollCount.Add(1)
-		if n.cluster.pollRefuserID.Load() == n.nodeID {
-			return nil, apierror.New(apierror.Unavailable, "node %d has no read index", n.nodeID)
-		}
-		response.MayHaveLostChunks = n.cluster.lossReporterID.Load() == n.nodeID
-	}
 	return response, n.waitIfSilent(ctx)
 }
 
@@ -131,6 +120,7 @@ func startFakeCluster(t *testing.T, onPropose func(context.Context) (*pb.Result,
 	require.NoError(t, identity.WriteMembership(self.Directory, membership))
 	cluster.client, err = New(self, transport.NewClient(self, identity.Storage))
 	require.NoError(t, err)
+	cluster.client.formatVersion = format.NewestStateVersion
 	return cluster
 }
 
@@ -204,6 +194,7 @@ func TestSubmitContinuesAndRenewsExpiredIDs(t *testing.T) {
 }
 
 func TestReadSurvivesASilentNodeAndABrokenStream(t *testing.T) {
+	integration.RequireTag(t)
 	for range 4 {
 		cluster := startFakeCluster(t, nil)
 		cluster.silentID.Store(1)

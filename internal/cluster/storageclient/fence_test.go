@@ -24,10 +24,15 @@ func (a fixedStatusAPI) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest)
 func TestStatusAfterAFenceReplacesOneOfTheLostHistory(t *testing.T) {
 	client := startFakeCluster(t, nil).client
 	members := client.GetMembership().GetMembers()
+	var current *pb.GetNodeStatusResponse
 	receiveStatus := func(leaderID, term, index, fenceIndex uint64, members []*pb.Member) {
-		_, err := client.getNodeStatus(t.Context(), fixedStatusAPI{status: &pb.GetNodeStatusResponse{
+		status := &pb.GetNodeStatusResponse{
 			LeaderId: leaderID, Term: term, MembershipIndex: index, FenceIndex: fenceIndex, Membership: &pb.Membership{Members: members},
-		}}, &pb.GetNodeStatusRequest{})
+		}
+		if current == nil || fenceIndex > current.GetFenceIndex() {
+			current = status
+		}
+		_, err := client.getNodeStatus(t.Context(), staleStatusAPI{fixedStatusAPI{status: status}, current}, &pb.GetNodeStatusRequest{})
 		require.NoError(t, err)
 	}
 	receiveStatus(3, 9, 500, 0, members)
@@ -38,19 +43,6 @@ func TestStatusAfterAFenceReplacesOneOfTheLostHistory(t *testing.T) {
 	require.Len(t, client.GetMembership().GetMembers(), 2)
 	guess, _ := client.getLeaderGuess()
 	require.EqualValues(t, 1, guess.nodeID)
-}
-
-func TestStatusOfAVersion2BuildGivesNoFenceIndex(t *testing.T) {
-	cluster := startFakeCluster(t, nil)
-	cluster.supportedVersion.Store(format.StateVersion2)
-	fenceIndex, err := cluster.client.QueryFenceIndex(t.Context())
-	require.NoError(t, err)
-	require.Nil(t, fenceIndex)
-
-	cluster.supportedVersion.Store(format.StateVersion3)
-	fenceIndex, err = cluster.client.QueryFenceIndex(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, new(uint64(0)), fenceIndex)
 }
 
 // staleStatusAPI answers a linearizable GetNodeStatus with currentStatus.

@@ -62,7 +62,7 @@ func (c *Client) getLeaderGuess() (leaderGuess, *node) {
 
 // CallLeader calls the leader and follows it through elections. The call may
 // block for long, and must be safe to repeat.
-func CallLeader[T any](ctx context.Context, c *Client, call func(context.Context, pbconnect.StorageServiceClient) (T, error)) (result T, _ error) {
+func (c *Client) CallLeader(ctx context.Context, call Call[any]) (result any, _ error) {
 	var retries retrier
 	attempt := func() (_ *apierror.Error, err error) {
 		guess, target := c.getLeaderGuess()
@@ -70,8 +70,10 @@ func CallLeader[T any](ctx context.Context, c *Client, call func(context.Context
 			target = c.listNodes()[0]
 		}
 		start, api := time.Now(), c.getRoute(target)
-		if api != target.api || !retries.failingSince.IsZero() && start.Sub(retries.failingSince) > probeDelay {
-			c.probeRoute(ctx, target)
+		if !retries.failingSince.IsZero() && start.Sub(retries.failingSince) > probeDelay {
+			c.probeRoute(ctx, target, retries.failingSince)
+		} else if api != target.api {
+			c.probeRoute(ctx, target, time.Time{})
 		}
 		attemptContext, cancel := context.WithCancelCause(ctx)
 		watcher := time.AfterFunc(minPollInterval, func() { cancel(c.watchLeader(attemptContext, target, api)) })
@@ -79,7 +81,7 @@ func CallLeader[T any](ctx context.Context, c *Client, call func(context.Context
 		watcher.Stop()
 		cancel(nil)
 		if err == nil {
-			if guess.nodeID == 0 {
+			if c.recordResponse(target); guess.nodeID == 0 {
 				c.redirectLeader(0, target.member.GetId())
 			}
 			return nil, nil
@@ -116,7 +118,7 @@ func CallLeader[T any](ctx context.Context, c *Client, call func(context.Context
 		}
 		return failure, err
 	})
-	return result, err
+	return result, c.annotateOutage(err)
 }
 
 func (c *Client) suspectNodeUnlessFollower(target *node, failure *apierror.Error) {
@@ -151,8 +153,8 @@ func (c *Client) watchLeader(ctx context.Context, target *node, api pbconnect.St
 		if current := c.getRoute(target); current != api && current != target.api {
 			return errRouteChanged
 		}
-		if time.Since(start) > probeDelay {
-			c.probeRoute(ctx, target)
+		if time.Since(start) >= probeDelay {
+			c.probeRoute(ctx, target, start)
 		}
 		interval := min(max(time.Since(start)/10, minPollInterval), maxPollInterval)
 		c.pollLeader(ctx, target, interval)

@@ -11,6 +11,8 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -25,6 +27,12 @@ type Options struct {
 	DataDirectory string
 	// Addresses are contacted too, until a membership is confirmed.
 	Addresses []string
+	// IdentityDirectory, unless it is empty, replaces the identity's directory.
+	IdentityDirectory string
+	// Membership, if set, is used unless one of the directories has one.
+	Membership *pb.Membership
+	// OnOtherCells, if set, gets the other_cells of each node's status.
+	OnOtherCells func([]*pb.Membership)
 }
 
 // loadMembership requires a membership in the identity's directory or in the data directory, or an address for DiscoverMembership.
@@ -35,8 +43,11 @@ func (c *Client) loadMembership(options Options) error {
 		}
 		c.nodes = append(c.nodes, c.newNode(&pb.Member{Id: math.MaxUint64 - uint64(index), Address: address}))
 	}
+	if options.Membership != nil {
+		c.setMembership(options.Membership, false)
+	}
 	var errs []error
-	for _, directory := range []string{c.self.Directory, options.DataDirectory} {
+	for _, directory := range []string{c.identityDirectory, options.DataDirectory} {
 		if directory == "" {
 			continue
 		}
@@ -54,14 +65,16 @@ func (c *Client) loadMembership(options Options) error {
 }
 
 func (c *Client) newNode(member *pb.Member) *node {
-	return &node{
-		member: member, nextPollAt: map[uint64]time.Time{},
-		api: pbconnect.NewStorageServiceClient(c.httpClient, "https://"+member.GetAddress(), withoutCompression),
+	api := pbconnect.NewStorageServiceClient(&c.sender, "https://"+member.GetAddress(), withoutCompression)
+	if c.self.Role == identity.Executor { // A storage node makes few calls, and its link pacer takes every upgraded connection for Raft's.
+		api = &streamingClient{api, &c.sender, transport.GetStreamClient(c.httpClient, member.GetAddress())}
 	}
+	return &node{member: member, nextPollAt: map[uint64]time.Time{}, api: api}
 }
 
 // setMembership requires the mutex.
 func (c *Client) setMembership(membership *pb.Membership, isConfirmed bool) {
+	c.sender.cell.Store(int32(format.GetCell(membership.GetClusterId())))
 	var nodes []*node
 	for _, member := range membership.GetMembers() {
 		existing := c.findNode(member.GetId())
@@ -95,9 +108,29 @@ func (c *Client) UpdateMembership(membership *pb.Membership, index uint64) {
 	if err := identity.WriteMembership(c.dataDirectory, membership); err != nil {
 		slog.Warn("cannot save the storage membership", "error", err)
 	}
-	if c.self.Directory != "" {
-		_ = identity.WriteMembership(c.self.Directory, membership) // This copy outlasts the data directory. It may be read-only.
+	if c.identityDirectory != "" {
+		_ = identity.WriteMembership(c.identityDirectory, membership) // This copy outlasts the data directory. It may be read-only.
 	}
+}
+
+// AddContacts adds the addresses of membership to those that the client tries, until it next confirms a membership.
+func (c *Client) AddContacts(membership *pb.Membership) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, member := range membership.GetMembers() {
+		if !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.member.GetAddress() == member.GetAddress() }) {
+			c.nodes = append(slices.Clip(c.nodes), c.newNode(&pb.Member{Id: math.MaxUint64 - uint64(len(c.nodes)), Address: member.GetAddress()}))
+		}
+	}
+}
+
+// checkCell fails for the status of a node of another cell, which a reused address can lead to.
+func (c *Client) checkCell(status *pb.GetNodeStatusResponse) error {
+	clusterID, expected := status.GetMembership().GetClusterId(), format.GetCell(c.GetMembership().GetClusterId())
+	if actual := format.GetCell(clusterID); clusterID != "" && actual != expected {
+		return apierror.New(apierror.Unavailable, "storage node %q is in cell %d, expected cell %d", status.GetNode().GetName(), actual, expected)
+	}
+	return nil
 }
 
 // addUnconfirmedMembership adopts a membership that is newer than any other, and keeps all contacts.

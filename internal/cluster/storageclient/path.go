@@ -8,7 +8,7 @@ import (
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
 
-// ReadPath returns the pages of a part of a manifest, of which there is at least one. It needs format version 2.
+// ReadPath returns the pages of a part of a manifest, of which there is at least one.
 func (c *Client) ReadPath(ctx context.Context, request *pb.ReadPathRequest) ([]*pb.ReadPathResponse, error) {
 	options := newStreamOptions()
 	read := func(ctx context.Context, api pbconnect.StorageServiceClient) (pages []*pb.ReadPathResponse, _ error) {

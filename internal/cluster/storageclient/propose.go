@@ -1,6 +1,7 @@
 package storageclient
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http/httptrace"
@@ -10,6 +11,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -35,8 +37,8 @@ func (c *Client) NewCommand() *pb.Command {
 func (c *Client) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.ProposeResponse, error) {
 	mayBeProposed, isPipelined, timeout := false, false, firstProposeTimeout
 	attempt := func(ctx context.Context, api pbconnect.StorageServiceClient) (_ *pb.ProposeResponse, attemptErr error) {
-		if request.GetCommand().GetOpenMount() != nil {
-			finish, err := c.mounts.admitAttempt(ctx)
+		if open := request.GetCommand().GetOpenMount(); open != nil {
+			finish, err := c.mounts.admitAttempt(ctx, manifest.GetNamespace(open.GetWorkspace()))
 			if err != nil {
 				return nil, err
 			}
@@ -44,6 +46,9 @@ func (c *Client) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.P
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
+		if err := c.checkOldestVersion(ctx, api); err != nil {
+			return nil, err
+		}
 		var isConnected atomic.Bool
 		response, err := api.Propose(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 			GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) },
@@ -66,6 +71,9 @@ func (c *Client) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.P
 			return nil, err
 		}
 		result := response.GetResult()
+		if epoch := result.GetClusterEpoch(); len(epoch) > 0 && !bytes.Equal(epoch, c.GetClusterEpoch()) {
+			_, _ = c.QueryClusterEpoch(ctx) // Results can arrive out of order. If this fails, the next result or poll updates the epoch.
+		}
 		c.health.RecordReport(response.GetDownMemberIds())
 		c.mutex.Lock()
 		c.observedIndex, c.clock = max(c.observedIndex, result.GetIndex()), max(c.clock, result.GetClock())
@@ -86,9 +94,6 @@ func (c *Client) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.P
 		refusal := apierror.FromProto(result.GetError())
 		if apierror.HasCode(refusal, apierror.UploadExpired) {
 			_ = c.Refresh(ctx) // A stale membership is one cause. If this fails, the next refusal refreshes again.
-		}
-		if refusal == nil && request.GetCommand().GetOpenMount() != nil {
-			c.discoverLoss(ctx, response.GetMembershipChangeIndex())
 		}
 		return response, refusal
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/hedge"
+	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -19,8 +20,8 @@ const (
 	maxHedgeDelay = 2 * time.Second
 )
 
-// Read calls any replica, this zone's first, and hedges a slow one. call may run concurrently with itself.
-func Read[T any](ctx context.Context, c *Client, call func(context.Context, pbconnect.StorageServiceClient) (T, error)) (T, error) {
+// CallReplica calls any replica, this zone's first, and hedges a slow one. call may run concurrently with itself.
+func (c *Client) CallReplica(ctx context.Context, call Call[any]) (any, error) {
 	return readWithOptions(ctx, c, readOptions{}, call)
 }
 
@@ -42,9 +43,7 @@ func (o readOptions) hasProgressedWithin(period time.Duration) bool {
 	return o.progressTime != nil && o.progressTime.Load() != nil && time.Since(*o.progressTime.Load()) < period
 }
 
-type readFunc[T any] = func(context.Context, pbconnect.StorageServiceClient) (T, error)
-
-func readWithOptions[T any](ctx context.Context, c *Client, options readOptions, call readFunc[T]) (result T, _ error) {
+func readWithOptions[T any](ctx context.Context, c *Client, options readOptions, call Call[T]) (result T, _ error) {
 	retries := retrier{failingSince: time.Now()}
 	err := retries.runAttempts(ctx, func() (_ *apierror.Error, err error) {
 		if result, err = readOnce(ctx, c, options, call); err == nil {
@@ -56,11 +55,11 @@ func readWithOptions[T any](ctx context.Context, c *Client, options readOptions,
 		}
 		return failure, nil
 	})
-	return result, err
+	return result, c.annotateOutage(err)
 }
 
 // readOnce tries each node at most once, unless it was busy.
-func readOnce[T any](ctx context.Context, c *Client, options readOptions, call readFunc[T]) (result T, _ error) {
+func readOnce[T any](ctx context.Context, c *Client, options readOptions, call Call[T]) (result T, _ error) {
 	nodes := c.listNodesFrom(options.preferredID)
 	members, results, refusals := make([]*pb.Member, len(nodes)), make([]T, len(nodes)), make([]error, len(nodes))
 	for index, n := range nodes {
@@ -118,9 +117,12 @@ func (c *Client) VisitManifest(ctx context.Context, request *pb.ReadManifestRequ
 }
 
 // ConvertManifest returns the pages of a manifest or a difference, each converted as it arrives. convert may run concurrently with itself.
-func ConvertManifest[T any](ctx context.Context, c *Client, request *pb.ReadManifestRequest, convert func(*pb.ManifestPage) (T, error)) ([]T, error) {
+func (c *Client) ConvertManifest(ctx context.Context, request *pb.ReadManifestRequest, convert func(*pb.ManifestPage) (any, error)) ([]any, error) {
+	if request.GetFromGeneration() != 0 {
+		ctx = transport.MarkAsCommand(ctx) // A backlog of mounts must not open a connection for each.
+	}
 	options := newStreamOptions()
-	return readWithOptions(ctx, c, options, func(ctx context.Context, api pbconnect.StorageServiceClient) (pages []T, err error) {
+	return readWithOptions(ctx, c, options, func(ctx context.Context, api pbconnect.StorageServiceClient) (pages []any, err error) {
 		stream, err := api.ReadManifest(ctx, request)
 		if err != nil {
 			return nil, err

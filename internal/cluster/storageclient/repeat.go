@@ -10,7 +10,7 @@ import (
 
 const (
 	// minPipelinedBatchCount is the size from which a staged commit gains more than its repetitions cost.
-	minPipelinedBatchCount = 8
+	minPipelinedBatchCount = 4
 	// extraRepetitionCount hides the round trips and fsyncs behind apply. Other commits may wait for as many more batches.
 	extraRepetitionCount = 1
 )

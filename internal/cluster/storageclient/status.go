@@ -1,6 +1,7 @@
 package storageclient
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -11,11 +12,20 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-const statusTimeout = 2 * time.Second
+const (
+	statusTimeout = 2 * time.Second
+	stateReady    = "ready"
+)
 
 // GetClusterStatus asks every node for its own state. It needs no quorum; the leader is
 // empty unless a reachable node leads in the newest term.
 func (c *Client) GetClusterStatus(ctx context.Context) (*pb.ClusterStatus, error) {
+	status, _, err := c.pollAllNodes(ctx)
+	return status, err
+}
+
+// pollAllNodes also returns the response of each of the status's nodes, or nil if it is unreachable.
+func (c *Client) pollAllNodes(ctx context.Context) (*pb.ClusterStatus, []*pb.GetNodeStatusResponse, error) {
 	for {
 		c.mutex.Lock()
 		nodes := c.nodes
@@ -38,18 +48,26 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*pb.ClusterStatus, error
 		}
 		status := summarizeStatus(members, responses)
 		if status.GetLeader() == "" && c.self.Check() != nil { // The nodes only seem unreachable.
-			return nil, apierror.New(apierror.Unavailable, "no leader accepts the identity %q", c.self.Name)
+			return nil, nil, apierror.New(apierror.Unavailable, "no leader accepts the identity %q", c.self.Name)
 		}
-		return status, nil
+		return status, responses[:len(members)], nil
 	}
 }
 
 func summarizeStatus(members []*pb.Member, responses []*pb.GetNodeStatusResponse) *pb.ClusterStatus {
 	status := &pb.ClusterStatus{}
 	var leaderTerm uint64
+	var newest *pb.GetNodeStatusResponse
+	for _, response := range responses {
+		if response.GetMembershipIndex() > newest.GetMembershipIndex() {
+			newest = response
+		}
+	}
 	for index, member := range members {
 		response := responses[index]
 		node := &pb.NodeStatus{Name: member.GetName(), Zone: member.GetZone(), Address: member.GetAddress(), MemberStatus: member.GetStatus(), State: "unreachable"}
+		node.IsDemoted = member.GetId() == newest.GetDemotedMemberId()
+		status.Problem = cmp.Or(status.Problem, response.GetOutageCause())
 		if response != nil {
 			node.State, node.AppliedIndex = response.GetNode().GetState(), response.GetNode().GetAppliedIndex()
 			node.SupportedFormatVersion = max(response.GetNode().GetSupportedFormatVersion(), format.StateVersion1)
@@ -60,5 +78,23 @@ func summarizeStatus(members []*pb.Member, responses []*pb.GetNodeStatusResponse
 		}
 		status.Nodes = append(status.Nodes, node)
 	}
+	if status.GetLeader() != "" {
+		status.Problem = ""
+	}
+	for _, node := range status.GetNodes() {
+		if status.GetProblem() != "" && node.GetState() == stateReady {
+			node.State = "waiting"
+		}
+	}
 	return status
+}
+
+// annotateOutage adds the last reported cause of an outage to an Unavailable error, which may be only that of the last node tried.
+func (c *Client) annotateOutage(err error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.outageCause == "" || apierror.IsWrongCell(err) || !apierror.HasCode(err, apierror.Unavailable) {
+		return err
+	}
+	return apierror.New(apierror.Unavailable, "storage is unavailable: %s", c.outageCause)
 }

@@ -2,43 +2,95 @@ package storageclient
 
 import (
 	"context"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/quillfern/snapws/internal/apierror"
 )
 
 const (
-	// An attempt that is refused as busy or lasts overloadLatency shows an overload, for overloadPeriod.
-	overloadLatency = time.Second
-	overloadPeriod  = 5 * time.Second
-	// maxThrottledMounts is small enough for the leader's queue to hold those of 2,000 executors.
-	maxThrottledMounts = 2
+	// minThrottledMounts is small enough for the leader's queue to hold those of 1,000 executors.
+	minThrottledMounts = 2
+	// The limit doubles with each doublingInterval since the last rejection, and ends after overloadPeriod.
+	doublingInterval       = time.Second
+	overloadPeriod         = 10 * doublingInterval
+	maxThrottledNamespaces = 1024
 )
 
-// mountThrottle keeps the backlog of an overloaded leader in the executors. There it costs
-// nothing, while each refusal or timeout takes processor time from the leader.
+// mountThrottle keeps the backlog of an overloaded leader in the executors. There it costs nothing, while each rejection takes
+// processor time from the leader. Only a rejection starts it: on a slow network the throttle itself would be the bottleneck.
 type mountThrottle struct {
-	slots       *semaphore.Weighted
-	overloadEnd atomic.Pointer[time.Time]
+	byNamespace *lru.Cache[string, *mountWindow]
+}
+
+// A mountWindow limits the concurrent attempts of one namespace.
+type mountWindow struct {
+	mutex         sync.Mutex
+	rejectionTime time.Time
+	runningCount  int
+	waiters       []chan struct{}
+}
+
+func newMountThrottle() mountThrottle {
+	byNamespace, _ := lru.New[string, *mountWindow](maxThrottledNamespaces) // The size is positive.
+	return mountThrottle{byNamespace}
 }
 
 // admitAttempt returns the function to call with the attempt's error.
-func (t *mountThrottle) admitAttempt(ctx context.Context) (finish func(error), err error) {
-	var weight int64
-	if end := t.overloadEnd.Load(); end != nil && time.Now().Before(*end) {
-		weight = 1
-		if err := t.slots.Acquire(ctx, weight); err != nil {
+func (t mountThrottle) admitAttempt(ctx context.Context, namespace string) (finish func(error), err error) {
+	window, isThrottled := t.byNamespace.Get(namespace)
+	if isThrottled {
+		if err := window.acquireSlot(ctx); err != nil {
 			return nil, err
 		}
 	}
-	start := time.Now()
 	return func(err error) {
-		if answer, ok := apierror.FromConnect(err); ok && answer.Code == apierror.Busy || time.Since(start) >= overloadLatency {
-			t.overloadEnd.Store(new(time.Now().Add(overloadPeriod)))
+		if response, ok := apierror.FromConnect(err); ok && response.Code == apierror.Busy {
+			t.recordRejection(namespace)
 		}
-		t.slots.Release(weight)
+		if isThrottled {
+			window.releaseSlot()
+		}
 	}, nil
 }
+
+func (t mountThrottle) recordRejection(namespace string) {
+	if window, exists, _ := t.byNamespace.PeekOrAdd(namespace, &mountWindow{rejectionTime: time.Now()}); exists {
+		window.update(func() { window.rejectionTime = time.Now() })
+	}
+}
+
+// update calls change with the mutex, and then admits the waiters that fit.
+func (w *mountWindow) update(change func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	change()
+	age := time.Since(w.rejectionTime)
+	for len(w.waiters) > 0 && (age >= overloadPeriod || w.runningCount < minThrottledMounts<<(age/doublingInterval)) {
+		close(w.waiters[0])
+		w.waiters, w.runningCount = w.waiters[1:], w.runningCount+1
+	}
+}
+
+func (w *mountWindow) acquireSlot(ctx context.Context) error {
+	admitted := make(chan struct{})
+	w.update(func() { w.waiters = append(w.waiters, admitted) })
+	select {
+	case <-admitted:
+		return nil
+	case <-ctx.Done():
+	}
+	w.update(func() {
+		if index := slices.Index(w.waiters, admitted); index >= 0 {
+			w.waiters = slices.Delete(w.waiters, index, index+1)
+		} else {
+			w.runningCount--
+		}
+	})
+	return ctx.Err()
+}
+
+func (w *mountWindow) releaseSlot() { w.update(func() { w.runningCount-- }) }

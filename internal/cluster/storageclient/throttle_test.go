@@ -7,17 +7,19 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
+
+	"github.com/quillfern/snapws/internal/apierror"
 )
 
-func TestMountsAreThrottledOnlyAfterASlowAttempt(t *testing.T) {
+func TestOnlyARejectionThrottlesTheMountsOfItsNamespace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		throttle := mountThrottle{slots: semaphore.NewWeighted(maxThrottledMounts)}
-		countConcurrentAttempts := func() (count int) {
+		const unlimited = 5000
+		throttle := newMountThrottle()
+		countConcurrentAttempts := func(namespace string) (count int) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			defer cancel()
-			for ; count < 100; count++ {
-				finish, err := throttle.admitAttempt(ctx)
+			for ; count < unlimited; count++ {
+				finish, err := throttle.admitAttempt(ctx, namespace)
 				if err != nil {
 					break
 				}
@@ -25,13 +27,23 @@ func TestMountsAreThrottledOnlyAfterASlowAttempt(t *testing.T) {
 			}
 			return count
 		}
-		require.Equal(t, 100, countConcurrentAttempts())
-		finish, err := throttle.admitAttempt(t.Context())
-		require.NoError(t, err)
-		time.Sleep(overloadLatency)
-		finish(nil)
-		require.Equal(t, maxThrottledMounts, countConcurrentAttempts())
+		runAttempt := func(duration time.Duration, result error) {
+			finish, err := throttle.admitAttempt(t.Context(), "a")
+			require.NoError(t, err)
+			time.Sleep(duration)
+			finish(apierror.ToConnect(result))
+		}
+		runAttempt(time.Minute, nil)
+		require.Equal(t, unlimited, countConcurrentAttempts("a"))
+
+		for range 2 {
+			runAttempt(0, apierror.New(apierror.Busy, "the leader is overloaded"))
+			require.Equal(t, minThrottledMounts, countConcurrentAttempts("a"))
+			require.Equal(t, unlimited, countConcurrentAttempts("b"))
+			time.Sleep(2 * doublingInterval)
+			require.Equal(t, 4*minThrottledMounts, countConcurrentAttempts("a"))
+		}
 		time.Sleep(overloadPeriod)
-		require.Equal(t, 100, countConcurrentAttempts())
+		require.Equal(t, unlimited, countConcurrentAttempts("a"))
 	})
 }

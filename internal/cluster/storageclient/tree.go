@@ -35,7 +35,7 @@ type TreeRequest struct {
 	DigestKey *manifest.DigestKey
 }
 
-// ReadTree reads the parts of a manifest from several nodes at once, and hashes each page as it arrives. It needs format version 2.
+// ReadTree reads the parts of a manifest from several nodes at once, and hashes each page as it arrives.
 // The caller checks the digest. Every executor asks the same node for the same part, so that each is scanned once.
 func (c *Client) ReadTree(ctx context.Context, request TreeRequest) (tree manifest.Tree, receivedBytes int64, err error) {
 	members := c.GetMembership().GetMembers()

@@ -34,3 +34,16 @@ func (c *Client) RequireVersion(ctx context.Context, version format.StateVersion
 	}
 	return apierror.New(apierror.Unavailable, "%s needs format version %d, which becomes active once every storage node is upgraded and running", feature, version)
 }
+
+// checkOldestVersion keeps commands from a leader that would apply them by older rules than this build expects.
+func (c *Client) checkOldestVersion(ctx context.Context, leader pbconnect.StorageServiceClient) error {
+	if c.IsActive(format.OldestStateVersion) {
+		return nil
+	}
+	status, err := c.getNodeStatus(ctx, leader, &pb.GetNodeStatusRequest{})
+	if err != nil || c.IsActive(format.OldestStateVersion) {
+		return err
+	}
+	return apierror.New(apierror.Unavailable, "format version %d is active, and this build needs version %d; every storage node must run release %s or later",
+		max(status.GetFormatVersion(), format.StateVersion1), format.OldestStateVersion, format.IntermediateRelease)
+}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -17,7 +16,7 @@ const (
 	changePollTimeout = 2 * ChangePollPeriod
 )
 
-// PollChanges returns some of the generations after afterGeneration, or none after ChangePollPeriod. It needs format version 2.
+// PollChanges returns some of the generations after afterGeneration, or none after ChangePollPeriod.
 // It fails with base_expired if storage has recovered from a loss since QueryFenceIndex returned fenceIndex, unless that is nil.
 // Concurrent calls with the same arguments share one request and its result, which they must not modify.
 func (c *Client) PollChanges(ctx context.Context, workspaceID []byte, afterGeneration uint64, fenceIndex *uint64) ([]*pb.GenerationChanges, error) {
@@ -36,12 +35,11 @@ func (c *Client) PollChanges(ctx context.Context, workspaceID []byte, afterGener
 }
 
 // QueryFenceIndex returns GlobalRecord.fence_index from a linearizable read. A node that is catching up has a lower one.
-// It returns nil if the leader's build supports only version 2, whose status has no fence_index.
 func (c *Client) QueryFenceIndex(ctx context.Context) (*uint64, error) {
 	status, err := CallLeader(ctx, c, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.GetNodeStatusResponse, error) {
 		return c.getNodeStatus(ctx, api, &pb.GetNodeStatusRequest{IsLinearizable: true})
 	})
-	if err != nil || status.GetNode().GetSupportedFormatVersion() < format.StateVersion3 {
+	if err != nil {
 		return nil, err
 	}
 	return new(status.GetFenceIndex()), nil

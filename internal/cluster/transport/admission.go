@@ -20,6 +20,9 @@ import (
 const (
 	acceptRatePerCore = 250
 	acceptBurst       = 256
+	// Beyond that rate, a connection that has waited for maxBacklogWait is closed. Otherwise the wait would grow past
+	// every client's timeout, and all handshakes would be for clients that have left.
+	maxBacklogWait = time.Second
 	// With over busyRequestCount requests in progress, connections wait for a slot to deliver what they have read.
 	busyRequestCount = 256
 	readSlotsPerCore = 2
@@ -34,23 +37,29 @@ type admissionListener struct {
 	// requestCount is the number of requests in progress.
 	requestCount atomic.Int64
 	readSlots    chan struct{}
+	streams      *streamGroup
 }
 
-func newAdmissionListener(listener net.Listener) *admissionListener {
+func newAdmissionListener(ctx context.Context, listener net.Listener) *admissionListener {
 	coreCount := runtime.GOMAXPROCS(0)
 	return &admissionListener{
 		Listener: listener, limiter: rate.NewLimiter(rate.Limit(acceptRatePerCore*coreCount), acceptBurst),
-		readSlots: make(chan struct{}, readSlotsPerCore*coreCount),
+		readSlots: make(chan struct{}, readSlotsPerCore*coreCount), streams: newStreamGroup(ctx),
 	}
 }
 
 func (l *admissionListener) Accept() (net.Conn, error) {
-	time.Sleep(l.limiter.Reserve().Delay())
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	for {
+		connection, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if l.limiter.Tokens() >= 1 || getIdleTime(connection) < maxBacklogWait {
+			time.Sleep(l.limiter.Reserve().Delay())
+			return &admittedConnection{Conn: connection, listener: l}, nil
+		}
+		_ = connection.Close() // Its client dials again.
 	}
-	return &admittedConnection{Conn: connection, listener: l}, nil
 }
 
 type admittedConnection struct {
@@ -64,12 +73,18 @@ type admittedConnection struct {
 // arrive at once would delay Raft's past the election timeout. A slot is held for one pass through the run queue.
 func (c *admittedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	if count > 0 && c.listener.requestCount.Load() > busyRequestCount && !c.hasPriority.Load() {
-		c.listener.readSlots <- struct{}{}
-		runtime.Gosched()
-		<-c.listener.readSlots
+	if count > 0 && !c.hasPriority.Load() {
+		c.listener.waitForReadSlot()
 	}
 	return count, err
+}
+
+func (l *admissionListener) waitForReadSlot() {
+	if l.requestCount.Load() > busyRequestCount {
+		l.readSlots <- struct{}{}
+		runtime.Gosched()
+		<-l.readSlots
+	}
 }
 
 type requestContextKey struct{}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/cluster/identity"
 )
@@ -47,4 +49,28 @@ func TestStalledServerReceivesOneDial(t *testing.T) {
 	require.NoError(t, stalled.Close())
 	sendRequest(time.Minute)
 	require.NotZero(t, dialCount.Load())
+}
+
+func TestListenerBeyondItsRateClosesConnectionsThatHaveWaited(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	dial := func() net.Conn {
+		connection, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+		return connection
+	}
+	admission, first, second := newAdmissionListener(t.Context(), listener), dial(), dial()
+	admission.limiter = rate.NewLimiter(rate.Every(time.Hour), 1)
+	time.Sleep(maxBacklogWait + 100*time.Millisecond)
+
+	accepted, err := admission.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	require.Equal(t, first.LocalAddr().String(), accepted.RemoteAddr().String())
+	go func() { _, _ = admission.Accept() }() // It ends with the listener.
+	_, err = second.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
 }

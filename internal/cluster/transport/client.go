@@ -1,5 +1,6 @@
 // Package transport carries HTTP between nodes over mutual TLS. Bulk bytes use HTTP/1.1, whose parallel connections
-// are several times faster than HTTP/2 streams. Concurrent commands share one HTTP/2 connection. See journal/overload.md.
+// are several times faster than HTTP/2 streams. An executor's small calls share a call stream,
+// and other concurrent commands one HTTP/2 connection. See journal/overload.md.
 package transport
 
 import (
@@ -11,8 +12,6 @@ import (
 	"net/http"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/cluster/identity"
 )
@@ -74,13 +73,8 @@ func (d dialer) dialTLS(ctx context.Context, address string, userTimeout time.Du
 		return nil, fmt.Errorf("%w: %w", ErrNotConnected, err)
 	}
 	config.NextProtos = protocols
-	setTimeouts := func(_, _ string, connection syscall.RawConn) error {
-		var optionErr error
-		err := connection.Control(func(descriptor uintptr) {
-			setRetransmissionTimeout(descriptor)
-			optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
-		})
-		return errors.Join(err, optionErr)
+	setTimeouts := func(_, _ string, socket syscall.RawConn) error {
+		return errors.Join(socket.Control(setRetransmissionTimeout), setUserTimeout(socket, userTimeout))
 	}
 	tlsDialer := tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: dialTimeout, Control: setTimeouts}}
 	connection, err := tlsDialer.DialContext(ctx, "tcp", address)

@@ -41,6 +41,8 @@ type multiplexer struct {
 	pool, shared http.RoundTripper
 	// servers maps an address to its *serverState.
 	servers sync.Map
+	// streams maps an address to its *StreamClient.
+	streams sync.Map
 }
 
 type serverState struct {
@@ -66,9 +68,17 @@ func newMultiplexer(d dialer) *multiplexer {
 	}}
 }
 
-// isCommand reports whether request is a small unary RPC.
+type commandKey struct{}
+
+// MarkAsCommand makes the server-streaming RPCs of the returned context share connections as unary ones do. It is for small responses.
+func MarkAsCommand(ctx context.Context) context.Context {
+	return context.WithValue(ctx, commandKey{}, true)
+}
+
+// isCommand reports whether request is a small RPC that is unary, or marked.
 func isCommand(request *http.Request) bool {
-	return request.Header.Get("Content-Type") == "application/proto" && request.GetBody != nil && request.ContentLength <= maxCommandBytes
+	return request.GetBody != nil && request.ContentLength <= maxCommandBytes &&
+		(request.Header.Get("Content-Type") == "application/proto" || request.Context().Value(commandKey{}) != nil)
 }
 
 // RoundTrip may modify request.

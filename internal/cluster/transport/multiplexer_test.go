@@ -45,7 +45,7 @@ func (l *countingListener) Accept() (net.Conn, error) {
 	return connection, err
 }
 
-// stalledServer reads each request's body into bodies, and never answers.
+// stalledServer reads each command's body into bodies, and answers only GET.
 type stalledServer struct {
 	listener countingListener
 	bodies   chan string
@@ -58,6 +58,9 @@ func newStalledServer(t *testing.T) *stalledServer {
 }
 
 func (s *stalledServer) ServeHTTP(_ http.ResponseWriter, request *http.Request) {
+	if request.Method == http.MethodGet {
+		return
+	}
 	body, _ := io.ReadAll(request.Body)
 	s.bodies <- string(body)
 	<-request.Context().Done()
@@ -87,6 +90,12 @@ func TestAbandonedCommandsShareOneConnection(t *testing.T) {
 	go func() { done <- Serve(t.Context(), &server.listener, self, server) }()
 	t.Cleanup(func() { require.NoError(t, <-done) })
 	client := NewClient(issueIdentity(t, authority, "e", identity.Executor), identity.Storage)
+	// Until a reply has brought the server's settings, HTTP/2 allows 100 streams, and counts those that it has just cancelled.
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+server.listener.Addr().String(), nil)
+	require.NoError(t, err)
+	response, err := client.Transport.(versionSender).shared.RoundTrip(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
 	for range roundCount {
 		server.abandonCommands(t, client, 90)
 	}

@@ -15,6 +15,11 @@ const PanicMessage = "request handler panicked"
 
 var panicCount = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_handler_panics_total", Help: "Requests whose handler panicked."})
 
+func reportPanic(value any, path, requestID string) {
+	panicCount.Inc()
+	slog.Error(PanicMessage, "path", path, "request_id", requestID, "panic", value, "stack", string(debug.Stack()))
+}
+
 // reportPanics logs and counts a panic of next, and aborts the response. It sends no error, because the
 // request may have been applied: a client treats a missing reply as an unknown outcome, and an error as final (I5).
 func reportPanics(next http.Handler) http.Handler {
@@ -25,8 +30,7 @@ func reportPanics(next http.Handler) http.Handler {
 				return
 			}
 			if value != any(http.ErrAbortHandler) {
-				panicCount.Inc()
-				slog.Error(PanicMessage, "path", request.URL.Path, "request_id", request.Header.Get(RequestIDHeader), "panic", value, "stack", string(debug.Stack()))
+				reportPanic(value, request.URL.Path, request.Header.Get(RequestIDHeader))
 			}
 			panic(http.ErrAbortHandler)
 		}()

@@ -66,6 +66,8 @@ func AcceptRelayed(next http.Handler) http.Handler {
 				WriteError(writer, request, apierror.New(apierror.PermissionDenied, "%s %q may not send %s: %s", peer.Role, peer.Name, senderHeader, encoded))
 				return
 			}
+			// The relay's priority is not the sender's. With it, an overloaded leader would attract relayed traffic.
+			request.Context().Value(connectionKey{}).(*admittedConnection).listener.waitForReadSlot()
 			request = request.WithContext(context.WithValue(request.Context(), peerKey{}, sender))
 		}
 		next.ServeHTTP(writer, request)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/platform/metrics"
+	"github.com/quillfern/snapws/internal/platform/tracing"
 )
 
 const (
@@ -33,6 +34,11 @@ func GetPeer(ctx context.Context) identity.Subject {
 	return subject
 }
 
+// GetRemoteAddress returns the address of the connection that ctx belongs to, which Serve has accepted.
+func GetRemoteAddress(ctx context.Context) string {
+	return ctx.Value(connectionKey{}).(net.Conn).RemoteAddr().String()
+}
+
 // RequireRole refuses requests from nodes that have another role.
 func RequireRole(role identity.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -49,7 +55,9 @@ func Serve(ctx context.Context, listener net.Listener, self *identity.Identity, 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go monitorCertificate(ctx, self)
-	admission := newAdmissionListener(listener)
+	handler = tracing.WrapHandler(handler)
+	admission := newAdmissionListener(ctx, listener)
+	defer func() { cancel(); admission.streams.wait() }()
 	return ServeHTTP(ctx, tls.NewListener(admission, self.NewServerConfig()), &http.Server{
 		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReceiveBufferPerConnection: 4<<20 - 1},
 		ConnState: logRefusedHandshake,
@@ -72,6 +80,7 @@ func Serve(ctx context.Context, listener net.Listener, self *identity.Identity, 
 func ServeHTTP(ctx context.Context, listener net.Listener, server *http.Server) error {
 	server.ReadHeaderTimeout, server.IdleTimeout = headerTimeout, serverIdleTimeout
 	server.Handler, server.ErrorLog = reportPanics(server.Handler), slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)
+	server.BaseContext = func(net.Listener) context.Context { return context.WithoutCancel(ctx) } // Requests inherit the node's failpoints.
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	select {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
 	"syscall"
 	"time"
@@ -16,6 +17,38 @@ const minRetransmissionTimeout = 20 * time.Millisecond
 func setRetransmissionTimeout(descriptor uintptr) {
 	// Linux has the option since 6.15.
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(minRetransmissionTimeout.Microseconds()))
+}
+
+// setUserTimeout ends the connection once sent bytes stay unacknowledged for timeout.
+func setUserTimeout(socket syscall.RawConn, timeout time.Duration) (optionErr error) {
+	err := socket.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+	return errors.Join(err, optionErr)
+}
+
+// isRetransmitting reports whether TCP is backing off, so that new bytes would wait even if the network has healed.
+// Unlike a slow response, that distinguishes a broken link from an overloaded server.
+func isRetransmitting(socket syscall.RawConn) bool { return getTCPInfo(socket).Retransmits > 1 }
+
+// getIdleTime returns the time since connection last received data, or 0 if it is no TCP connection.
+func getIdleTime(connection net.Conn) time.Duration {
+	tcpConnection, ok := connection.(*net.TCPConn)
+	if !ok {
+		return 0
+	}
+	socket, _ := tcpConnection.SyscallConn() // It fails only for a nil connection.
+	return time.Duration(getTCPInfo(socket).Last_data_recv) * time.Millisecond
+}
+
+// getTCPInfo returns zeros for a closed socket.
+func getTCPInfo(socket syscall.RawConn) (result unix.TCPInfo) {
+	_ = socket.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			result = *info
+		}
+	})
+	return result
 }
 
 // Listen returns a listener for the connections of other nodes.

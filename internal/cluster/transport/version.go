@@ -2,10 +2,15 @@ package transport
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strconv"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/platform/tracing"
 )
 
 const (
@@ -16,10 +21,12 @@ const (
 	formatHeader = "Snapws-Format"
 )
 
+var oldSenderWarnings = rate.Sometimes{Interval: 10 * time.Second}
+
 // GetSupportedVersion returns the newest format version of the build that sent request.
 func GetSupportedVersion(request *http.Request) format.StateVersion {
 	version, _ := strconv.ParseUint(request.Header.Get(formatHeader), 10, 32) // Builds of version 1 send no header.
-	return max(format.StateVersion(version), format.StateVersion1)
+	return format.StateVersion(version)
 }
 
 type versionSender struct{ *multiplexer }
@@ -31,6 +38,10 @@ func (s versionSender) RoundTrip(request *http.Request) (*http.Response, error) 
 	if requestID, ok := request.Context().Value(requestIDKey{}).(string); ok {
 		request.Header.Set(RequestIDHeader, requestID)
 	}
+	if cell, ok := request.Context().Value(cellKey{}).(int); ok {
+		request.Header.Set(cellHeader, strconv.Itoa(cell))
+	}
+	tracing.InjectHeader(request.Context(), request.Header)
 	response, err := s.multiplexer.RoundTrip(request)
 	if err == nil && response.StatusCode == http.StatusUpgradeRequired {
 		_ = response.Body.Close()
@@ -40,12 +51,19 @@ func (s versionSender) RoundTrip(request *http.Request) (*http.Response, error) 
 	return response, err
 }
 
-// checkVersion answers a request of another protocol version and returns false.
+// checkVersion answers a request of another protocol version, or of a release before format.IntermediateRelease, and returns false.
 func checkVersion(writer http.ResponseWriter, request *http.Request) bool {
+	required := protocolVersion
 	if request.Header.Get(versionHeader) == protocolVersion {
-		return true
+		if GetSupportedVersion(request) >= format.OldestStateVersion {
+			return true
+		}
+		required += " of release " + format.IntermediateRelease + " or later" // The sender's error quotes the header.
+		oldSenderWarnings.Do(func() {
+			slog.Warn("refusing a node that is too old; a rolling upgrade goes through release "+format.IntermediateRelease, "address", request.RemoteAddr)
+		})
 	}
-	writer.Header().Set(versionHeader, protocolVersion)
-	http.Error(writer, "this node requires "+versionHeader+": "+protocolVersion, http.StatusUpgradeRequired)
+	writer.Header().Set(versionHeader, required)
+	http.Error(writer, "this node requires "+versionHeader+": "+required, http.StatusUpgradeRequired)
 	return false
 }

@@ -94,7 +94,7 @@ func readHead(ctx context.Context, target Target, executor Executor, workspace s
 	}
 	defer func() { err = cmp.Or(err, removeMount(ctx, target, executor, directory)) }()
 	mount, err := retryCall(ctx, target.RetryTimeout, nil, func() (client.Mount, error) {
-		return executor.Mount(ctx, workspace, directory, client.MountOptions{ReadOnly: true, RequestID: directory})
+		return executor.Mount(ctx, workspace, directory, client.MountOptions{ReadOnly: true, Complete: true, RequestID: directory})
 	})
 	if err != nil {
 		return 0, 0, err

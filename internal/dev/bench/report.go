@@ -50,6 +50,11 @@ func summarizeRuns(runs []playedRun, include func(playedRun) bool, getLatency fu
 			values = append(values, toMilliseconds(getLatency(run)))
 		}
 	}
+	return NewDistribution(values)
+}
+
+// NewDistribution sorts values.
+func NewDistribution(values []Milliseconds) Distribution {
 	if len(values) == 0 {
 		return Distribution{}
 	}

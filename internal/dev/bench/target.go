@@ -59,9 +59,10 @@ func (t Target) checkCorpus(traffic Traffic) error {
 // AddCluster adds every node of a development cluster.
 func (t *Target) AddCluster(cluster *devcluster.Cluster) {
 	for _, node := range cluster.Nodes {
-		if node.Role == identity.Storage {
+		switch node.Role {
+		case identity.Storage:
 			t.StorageMetricsURLs = append(t.StorageMetricsURLs, node.MetricsURL)
-		} else {
+		case identity.Executor:
 			t.Executors = append(t.Executors, Executor{node.Name, client.New(node.Socket)})
 			t.ExecutorMetricsURLs = append(t.ExecutorMetricsURLs, node.MetricsURL)
 		}

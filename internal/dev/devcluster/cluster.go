@@ -25,9 +25,10 @@ import (
 )
 
 const (
-	formatVersion       = 1
-	descriptionFileName = "cluster.json"
-	certificateValidity = 10 * 365 * 24 * time.Hour
+	formatVersion          = 1
+	descriptionFileName    = "cluster.json"
+	authorityDirectoryName = "ca"
+	certificateValidity    = 10 * 365 * 24 * time.Hour
 	// DefaultNodeCount is the default number of storage nodes, and of executors.
 	DefaultNodeCount = 5
 	maxStorageCount  = 99
@@ -47,8 +48,12 @@ type Config struct {
 	Binary string
 	// A count of 0 means DefaultNodeCount in a new cluster, and the existing count otherwise.
 	StorageCount, ExecutorCount int
+	// CellCount, if it is 0, is one in a new cluster, and the existing count otherwise. A higher one adds cells. Each has StorageCount nodes.
+	CellCount int
+	// GatewayCount, if it is 0, is none in a new cluster, and the existing count otherwise.
+	GatewayCount int
 	// The flags are appended to each node's argv. Nil keeps those of an existing cluster.
-	StorageFlags, ExecutorFlags []string
+	StorageFlags, ExecutorFlags, GatewayFlags []string
 	// KillOnExit makes the nodes die with this process.
 	KillOnExit bool
 }
@@ -59,6 +64,7 @@ type Cluster struct {
 	Directory     string   `json:"dir"`
 	StorageFlags  []string `json:"storage_flags,omitempty"`
 	ExecutorFlags []string `json:"executor_flags,omitempty"`
+	GatewayFlags  []string `json:"gateway_flags,omitempty"`
 	Nodes         []*Node  `json:"nodes"`
 }
 
@@ -74,7 +80,9 @@ func (c *Cluster) GetNodes(role identity.Role) []*Node {
 }
 
 // GetAuthorityDirectory returns the directory of the cluster's CA.
-func (c *Cluster) GetAuthorityDirectory() string { return filepath.Join(c.Directory, "ca") }
+func (c *Cluster) GetAuthorityDirectory() string {
+	return filepath.Join(c.Directory, authorityDirectoryName)
+}
 
 // Load reads the cluster in directory. It gives not_found if there is none.
 func Load(directory string) (*Cluster, error) {
@@ -94,6 +102,11 @@ func Load(directory string) (*Cluster, error) {
 	}
 	if slices.ContainsFunc(cluster.Nodes, func(node *Node) bool { return node == nil || len(node.Argv) == 0 }) {
 		return nil, apierror.New(apierror.InvalidArgument, "%q has a node without argv", path)
+	}
+	for _, node := range cluster.GetNodes(identity.Storage) {
+		if node.Cell = cmp.Or(node.Cell, new(0)); *node.Cell < 0 || *node.Cell >= maxCellCount {
+			return nil, apierror.New(apierror.InvalidArgument, "%q has a node in cell %d", path, *node.Cell)
+		}
 	}
 	return cluster, nil
 }
@@ -118,6 +131,12 @@ func lockDirectory(ctx context.Context, directory string) (*flock.Flock, error) 
 func Init(ctx context.Context, config Config) (*Cluster, error) {
 	if config.StorageCount < 0 || config.StorageCount > maxStorageCount || config.ExecutorCount < 0 || config.ExecutorCount > maxExecutorCount {
 		return nil, apierror.New(apierror.LimitExceeded, "a development cluster has 1 to %d storage nodes and 1 to %d executors", maxStorageCount, maxExecutorCount)
+	}
+	if config.GatewayCount < 0 || config.GatewayCount > maxGatewayCount {
+		return nil, apierror.New(apierror.LimitExceeded, "a development cluster has 0 to %d gateways", maxGatewayCount)
+	}
+	if config.CellCount < 0 || config.CellCount > maxCellCount {
+		return nil, apierror.New(apierror.LimitExceeded, "a development cluster has 1 to %d cells", maxCellCount)
 	}
 	binary := config.Binary
 	var err error
@@ -151,14 +170,29 @@ func Init(ctx context.Context, config Config) (*Cluster, error) {
 	if cluster.Directory != directory {
 		return nil, apierror.New(apierror.InvalidArgument, "the cluster in %q was created in %q: move it back", directory, cluster.Directory)
 	}
-	storageCount, executorCount := len(cluster.GetNodes(identity.Storage)), len(cluster.GetNodes(identity.Executor))
+	cells := cluster.ListCells()
+	if len(cells) == 0 || config.CellCount != 0 && config.CellCount < len(cells) {
+		return nil, apierror.New(apierror.InvalidArgument, "%q already holds a cluster of %d cells, and no cell can be removed", directory, len(cells))
+	}
+	storageCount, executorCount := len(cells[0]), len(cluster.GetNodes(identity.Executor))
 	if cmp.Or(config.StorageCount, storageCount) != storageCount || cmp.Or(config.ExecutorCount, executorCount) != executorCount {
 		return nil, apierror.New(apierror.InvalidArgument, "%q already holds a cluster of %d storage nodes and %d executors", directory, storageCount, executorCount)
 	}
+	if count := len(cluster.GetNodes(Gateway)); cmp.Or(config.GatewayCount, count) != count {
+		return nil, apierror.New(apierror.InvalidArgument, "%q already holds a cluster of %d gateways: use another directory", directory, count)
+	}
+	for cell := len(cells); cell < config.CellCount; cell++ {
+		if _, err := cluster.FoundCell(ctx, cell, config.BackupLocation, config.BackupName); err != nil {
+			return nil, err
+		} else if err := cluster.Save(); err != nil {
+			return nil, err
+		}
+	}
+	cluster.replaceFlags(Gateway, &cluster.GatewayFlags, config.GatewayFlags)
 	cluster.replaceFlags(identity.Storage, &cluster.StorageFlags, config.StorageFlags)
 	cluster.replaceFlags(identity.Executor, &cluster.ExecutorFlags, config.ExecutorFlags)
 	for _, node := range cluster.Nodes {
-		node.Argv[0], node.KillOnExit = binary, config.KillOnExit
+		node.Argv[0], node.KillOnExit, node.hasSparsePool = binary, config.KillOnExit, executorCount > DefaultNodeCount
 	}
 	return cluster, cluster.Save()
 }
@@ -184,15 +218,17 @@ func (c *Cluster) replaceFlags(role identity.Role, current *[]string, flags []st
 
 func create(ctx context.Context, directory string, config Config) (_ *Cluster, err error) {
 	storageCount, executorCount := cmp.Or(config.StorageCount, DefaultNodeCount), cmp.Or(config.ExecutorCount, DefaultNodeCount)
-	ports, err := allocatePorts(directory, 2*(storageCount+executorCount))
+	ports, err := allocatePorts(directory, 2*(storageCount+executorCount+config.GatewayCount))
 	if err != nil {
 		return nil, err
 	}
 	cluster := &Cluster{Version: formatVersion, Directory: directory}
 	var members []*pb.Member
-	for index := range storageCount + executorCount {
+	for index := range storageCount + executorCount + config.GatewayCount {
 		role, number := identity.Storage, index
-		if index >= storageCount {
+		if index >= storageCount+executorCount {
+			role, number = Gateway, index-storageCount-executorCount
+		} else if index >= storageCount {
 			role, number = identity.Executor, index-storageCount
 		}
 		node := newNode(directory, role, number, ports[2*index], ports[2*index+1])
@@ -225,7 +261,10 @@ func create(ctx context.Context, directory string, config Config) (_ *Cluster, e
 	if err != nil {
 		return nil, err
 	}
-	return cluster, forEachNode(cluster.Nodes, func(node *Node) error {
+	if err := cluster.provisionGateways(authority); err != nil {
+		return nil, err
+	}
+	return cluster, forEachNode(cluster.Nodes[:storageCount+executorCount], func(node *Node) error {
 		subject := identity.Subject{Name: node.Name, Role: node.Role, Zone: node.Zone}
 		if err := authority.IssueIdentity(node.IdentityDirectory, subject, certificateValidity); err != nil || node.Role != identity.Storage {
 			return err
@@ -276,10 +315,10 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := forEachNode(storageNodes, (*Node).Start); err != nil {
 		cancel(err)
 	}
-	for _, nodes := range [][]*Node{storageNodes, c.GetNodes(identity.Executor)} {
+	for _, nodes := range [][]*Node{storageNodes, slices.Concat(c.GetNodes(identity.Executor), c.GetNodes(Gateway))} {
 		_ = forEachNode(nodes, func(node *Node) error { // The cause of ctx is the first error.
 			err := ctx.Err()
-			if err == nil && node.Role == identity.Executor {
+			if err == nil && node.Role != identity.Storage {
 				err = node.Start()
 			}
 			if err == nil {
@@ -290,6 +329,11 @@ func (c *Cluster) Start(ctx context.Context) error {
 			}
 			return nil
 		})
+	}
+	if ctx.Err() == nil {
+		if err := c.OpenCells(ctx); err != nil {
+			cancel(err)
+		}
 	}
 	if err := context.Cause(ctx); err != nil {
 		return errors.Join(err, forEachNode(stoppedNodes, func(node *Node) error { return node.Stop(context.WithoutCancel(ctx)) }))

@@ -46,7 +46,7 @@ func (c *Cluster) Down(ctx context.Context) (keptPaths []string, err error) {
 	keptPaths = []string{}
 	var mutex sync.Mutex
 	err = errors.Join(err, forEachNode(c.GetNodes(identity.Executor), func(node *Node) error {
-		paths, listErr := unmountSaved(ctx, node.Socket)
+		paths, listErr := unmountSaved(ctx, node.GetOperatorSocket())
 		err := node.Stop(ctx)
 		if err == nil && listErr != nil {
 			paths, err = listStoredMounts(node.DataDirectory)
@@ -58,6 +58,7 @@ func (c *Cluster) Down(ctx context.Context) (keptPaths []string, err error) {
 	}))
 	slices.Sort(keptPaths)
 	keptPaths = slices.Compact(keptPaths)
+	err = errors.Join(err, forEachNode(c.GetNodes(Gateway), func(node *Node) error { return node.Stop(ctx) }))
 	err = errors.Join(err, forEachNode(c.GetNodes(identity.Storage), func(node *Node) error { return node.Stop(ctx) }))
 	return keptPaths, errors.Join(err, c.detachKernelMounts(), os.WriteFile(c.getDownMarker(), nil, 0o644))
 }

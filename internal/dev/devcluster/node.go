@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/platform/pidfile"
@@ -32,22 +33,30 @@ var probeClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: tru
 
 // Node is one process of the cluster. It may have been started by any process.
 type Node struct {
-	Name              string        `json:"name"`
-	Role              identity.Role `json:"role"`
-	Zone              string        `json:"zone"`
-	DataDirectory     string        `json:"data_dir"`
-	IdentityDirectory string        `json:"identity_dir"`
-	PIDFile           string        `json:"pid_file"`
-	LogFile           string        `json:"log_file"`
+	Name string        `json:"name"`
+	Role identity.Role `json:"role"`
+	Zone string        `json:"zone"`
+	// Cell is set for a storage node.
+	Cell              *int   `json:"cell,omitempty"`
+	DataDirectory     string `json:"data_dir"`
+	IdentityDirectory string `json:"identity_dir"`
+	PIDFile           string `json:"pid_file"`
+	LogFile           string `json:"log_file"`
 	// Argv runs the node in the foreground. Each flag and its value are separate elements.
 	Argv []string `json:"argv"`
 	// Address is where other nodes connect. To put a proxy there, change --listen with SetFlag.
 	Address    string `json:"address"`
 	MetricsURL string `json:"metrics_url"`
 	Socket     string `json:"socket,omitempty"`
+	// Only a gateway has these three.
+	URL            string `json:"url,omitempty"`
+	CAFile         string `json:"ca_file,omitempty"`
+	SigningKeyFile string `json:"signing_key_file,omitempty"`
 
 	// Environment is added to the environment of the processes that Start creates.
 	Environment []string `json:"-"`
+	// hasSparsePool is the default of --sparse-pool. It is passed in the environment, which earlier releases ignore.
+	hasSparsePool bool
 	// KillOnExit makes those processes die with this one.
 	KillOnExit bool `json:"-"`
 	// child is the process that Start created, until it exits.
@@ -67,9 +76,14 @@ func newNode(clusterDirectory string, role identity.Role, number, port, metricsP
 		"snapws", string(role), "--data-dir", node.DataDirectory, "--identity-dir", node.IdentityDirectory, "--pid-file", node.PIDFile,
 		"--listen", node.Address, "--metrics-listen", metricsAddress,
 	}
-	if role == identity.Executor {
+	switch role {
+	case identity.Storage:
+		node.Cell = new(0)
+	case identity.Executor:
 		node.Socket = filepath.Join(directory, "socket")
 		node.Argv = append(node.Argv, "--advertise", node.Address, "--socket", node.Socket)
+	case Gateway:
+		node.configureGateway(clusterDirectory)
 	}
 	return node
 }
@@ -101,7 +115,8 @@ func (n *Node) Start() error {
 	}
 	defer logFile.Close()
 	command := exec.Command(n.Argv[0], n.Argv[1:]...)
-	command.Dir, command.Env, command.Stdout, command.Stderr = "/", append(os.Environ(), n.Environment...), logFile, logFile
+	command.Dir, command.Stdout, command.Stderr = "/", logFile, logFile
+	command.Env = slices.Concat([]string{fmt.Sprint("SNAPWS_SPARSE_POOL=", n.hasSparsePool)}, os.Environ(), n.Environment)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if n.KillOnExit {
 		command.SysProcAttr.Pdeathsig = syscall.SIGKILL
@@ -118,12 +133,15 @@ func (n *Node) Start() error {
 }
 
 // WaitReady waits for the node's readiness endpoint. It fails with the end of the log if the process is gone.
-func (n *Node) WaitReady(ctx context.Context) error {
+func (n *Node) WaitReady(ctx context.Context) error { return n.WaitReadyWhile(ctx, n.IsRunning) }
+
+// WaitReadyWhile is WaitReady for a node whose exit isRunning reports.
+func (n *Node) WaitReadyWhile(ctx context.Context, isRunning func() bool) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	for {
 		err := n.CheckReady(ctx)
-		if !n.IsRunning() {
+		if !isRunning() {
 			return fmt.Errorf("the process exited; %s ends with:\n%s", n.LogFile, n.readLogTail())
 		}
 		if err == nil {
@@ -202,4 +220,13 @@ func (n *Node) waitStopped(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// GetOperatorSocket returns the socket of an executor that needs no token.
+func (n *Node) GetOperatorSocket() string {
+	path := filepath.Join(n.DataDirectory, access.OperatorSocketName)
+	if _, err := os.Lstat(path); err == nil {
+		return path
+	}
+	return n.Socket
 }

@@ -49,11 +49,11 @@ type Cache struct {
 	used, reserved atomic.Int64
 	writerCount    atomic.Int64
 	// spaceMutex serializes reservations.
-	spaceMutex      sync.Mutex
-	onRetired       atomic.Pointer[func(segmentPath string)]
-	allocationGuard atomic.Pointer[AllocationGuard]
-	changed         chan struct{}
-	pages           pageReserve
+	spaceMutex   sync.Mutex
+	onRetired    atomic.Pointer[func(segmentPath string)]
+	changed      chan struct{}
+	pages        pageReserve
+	writeWatcher writeWatcher
 	// deletionMutex is read-locked for each deleted file whose space is still being freed.
 	deletionMutex sync.RWMutex
 
@@ -144,6 +144,7 @@ func (c *Cache) Close() error {
 		}
 		s.loadMutex.Unlock()
 	}
+	c.writeWatcher.close()
 	c.waitForDeletions()
 	c.flushSummaries()
 	c.stateLog.append(c.encodeHeader(true))
@@ -204,20 +205,6 @@ func (c *Cache) releaseSlot(s *slot) {
 // OnSegmentRetired sets the function that is told when new pins can no longer have a
 // segment. It may be told more than once, and must not wait for a call into the cache.
 func (c *Cache) OnSegmentRetired(notify func(segmentPath string)) { c.onRetired.Store(&notify) }
-
-// An AllocationGuard calls allocate, or fails with ENOSPC if other users of the disk were promised those bytes.
-type AllocationGuard func(byteCount int64, allocate func() error) error
-
-// SetAllocationGuard makes the preallocation of each segment go through guard.
-func (c *Cache) SetAllocationGuard(guard AllocationGuard) { c.allocationGuard.Store(&guard) }
-
-func (c *Cache) allocateFile(file *os.File, byteCount int64) error {
-	allocate := func() error { return unix.Fallocate(int(file.Fd()), 0, 0, byteCount) }
-	if guard := c.allocationGuard.Load(); guard != nil {
-		return (*guard)(byteCount, allocate)
-	}
-	return allocate()
-}
 
 func (c *Cache) notifyRetired(segmentPath string) {
 	if notify := c.onRetired.Load(); notify != nil {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -189,6 +190,25 @@ func TestChangeThatAnAppendHidReachesNoNewPin(t *testing.T) {
 	tail.stamp = tail.takeStamp()
 	next, _ := pinVersion(t, c, workspaceID, id.Mount{}, second)
 	require.False(t, next.HasSegmentFile(tail.path))
+}
+
+func TestWatchedTailIsHashedOnlyAfterAnotherProgramsWrite(t *testing.T) {
+	c, workspaceID, v := openCache(t, t.TempDir(), 0), id.New[id.Workspace](), version{}.replaceFiles(0, 2, minWatchedBytes)
+	appendAndPin := func(index int) *Pin {
+		v = v.replaceFiles(index, 1, 1000)
+		pinVersion(t, c, workspaceID, id.Mount{}, v)
+		pin, _ := pinVersion(t, c, workspaceID, id.Mount{}, v)
+		return pin
+	}
+	pinVersion(t, c, workspaceID, id.Mount{}, v)
+	tail := appendAndPin(2).workspace.tail.segment
+	hashedBytes := testutil.ToFloat64(verifiedBytes)
+	require.True(t, appendAndPin(3).HasSegmentFile(tail.path))
+	require.Equal(t, hashedBytes, testutil.ToFloat64(verifiedBytes)) //nolint:testifylint // The counts are exact.
+
+	flipByte(t, tail.path)
+	tail.stamp = tail.takeStamp()
+	require.False(t, appendAndPin(4).HasSegmentFile(tail.path))
 }
 
 func TestRemountingForgetsOnlyWhatAPowerLossDid(t *testing.T) {

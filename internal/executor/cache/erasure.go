@@ -1,52 +1,47 @@
 package cache
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
 )
 
-// An Erasure removes from one Workspace what purged generations may have left there.
+// An Erasure removes from one Workspace everything but the live generations that may stay.
 //
-// The cache does not record which manifest a chunk came from, and a fork's manifest may be outdated or its workspace gone.
-// So an Erasure keeps only the members that have a pin, and the root unless its newest manifest was purged. It then
-// replaces each segment that has any other chunk. That set of segments is fixed, so later dead chunks do not prolong it.
+// The cache does not record which manifest a chunk came from. So an Erasure drops manifests first, and then replaces each segment
+// that has a chunk which no remaining manifest has. That set of segments is fixed, so later dead chunks do not prolong it.
 type Erasure struct {
-	// MayHaveLostGenerations keeps only pinned manifests. One that storage has lost can have purged content, whatever its number.
-	MayHaveLostGenerations bool
-
 	cache       *Cache
 	workspaceID id.Workspace
-	// end is the first generation of its member that was not purged. The zero value stands for unknown purges.
-	end TreeKey
 	// segmentPaths is nil until the manifests are dropped.
 	segmentPaths map[string]bool
 }
 
-// NewErasure covers the generations before end in the Workspace with this ID.
-func (c *Cache) NewErasure(workspaceID id.Workspace, end TreeKey) *Erasure {
-	return &Erasure{cache: c, workspaceID: workspaceID, end: end}
+// A GenerationCheck reports for each generation whether it must be erased.
+type GenerationCheck func([]*pb.CachedGeneration) (isDropped []bool, _ error)
+
+// NewErasure covers the Workspace with this ID.
+func (c *Cache) NewErasure(workspaceID id.Workspace) *Erasure {
+	return &Erasure{cache: c, workspaceID: workspaceID}
 }
 
-// NewFullErasure covers every Workspace, for an executor that has missed purges.
-func (c *Cache) NewFullErasure() (erasures []*Erasure) {
-	for _, s := range c.listSlots() {
-		erasures = append(erasures, c.NewErasure(s.id, TreeKey{}))
-	}
-	return erasures
+// ListWorkspaceIDs returns the ID of each Workspace that may have files. It loads none.
+func (c *Cache) ListWorkspaceIDs() []id.Workspace {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Collect(maps.Keys(c.slots))
 }
 
 // WorkspaceID returns the ID under which the content is cached.
 func (e *Erasure) WorkspaceID() id.Workspace { return e.workspaceID }
 
-func (e *Erasure) isPurged(key TreeKey) bool {
-	return key.ForkID == e.end.ForkID && key.Generation < e.end.Generation
-}
-
 // Advance erases what no pin holds, and reports whether nothing is left.
-func (e *Erasure) Advance() (isDone bool, err error) {
+func (e *Erasure) Advance(check GenerationCheck) (isDone bool, err error) {
 	if !e.cache.HasWorkspace(e.workspaceID) {
 		return true, nil
 	}
@@ -55,10 +50,16 @@ func (e *Erasure) Advance() (isDone bool, err error) {
 		return false, err
 	}
 	defer w.Release()
+	var dropped map[TreeKey]manifest.Digest
+	if e.segmentPaths == nil {
+		if dropped, err = w.findDroppedManifests(check); err != nil {
+			return false, err
+		}
+	}
 	w.slot.loadMutex.Lock() // It keeps maintenance from rewriting a log at the same time.
 	defer w.slot.loadMutex.Unlock()
 	if e.segmentPaths == nil {
-		if !e.dropMembers(w) {
+		if !w.dropManifests(dropped) {
 			return false, nil
 		}
 		if err := w.manifestLog.rewrite(w.pruneManifests); err != nil {
@@ -81,30 +82,59 @@ func (e *Erasure) Advance() (isDone bool, err error) {
 	return err == nil, err
 }
 
-// dropMembers does nothing and returns false while a purged generation has a pin.
-func (e *Erasure) dropMembers(w *Workspace) bool {
+// findDroppedManifests passes the newest manifest of each member and those of all pins to check, and returns the digests of those that it selects.
+func (w *Workspace) findDroppedManifests(check GenerationCheck) (map[TreeKey]manifest.Digest, error) {
+	w.mutex.RLock()
+	trees := w.getLiveTrees()
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(trees)), maps.Keys(w.pinCounts))
+	w.mutex.RUnlock()
+	slices.SortFunc(keys, compareKeys)
+	keys = slices.Compact(keys)
+	generations := make([]*pb.CachedGeneration, len(keys))
+	for index, key := range keys {
+		generations[index] = &pb.CachedGeneration{WorkspaceId: cmp.Or(key.ForkID, w.ID()).Bytes(), Generation: uint64(key.Generation)}
+		if tree, isCached := trees[key]; isCached {
+			digest := tree.PlainDigest()
+			generations[index].Digest = digest[:]
+		}
+	}
+	isDropped, err := check(generations)
+	if err != nil {
+		return nil, err
+	}
+	dropped := map[TreeKey]manifest.Digest{}
+	for index, key := range keys {
+		if isDropped[index] {
+			dropped[key] = trees[key].PlainDigest()
+		}
+	}
+	return dropped, nil
+}
+
+// dropManifests makes the manifests dead that still have these digests. It does nothing and returns false while one of them has a pin.
+func (w *Workspace) dropManifests(dropped map[TreeKey]manifest.Digest) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	root := w.findMember(id.Workspace{})
-	isKept := map[id.Workspace]bool{{}: root != nil && e.end.Generation != 0 && !e.isPurged(root.latest)}
+	isDropped := func(key TreeKey) bool {
+		digest, found := dropped[key]
+		return found && digest == w.trees[key].PlainDigest()
+	}
 	newestPinned := map[id.Workspace]manifest.Generation{}
 	for key := range w.pinCounts {
-		if e.isPurged(key) {
+		if isDropped(key) {
 			return false
 		}
-		isKept[key.ForkID] = true
 		if _, found := w.trees[key]; found {
 			newestPinned[key.ForkID] = max(newestPinned[key.ForkID], key.Generation)
 		}
 	}
-	if e.MayHaveLostGenerations {
-		for _, m := range w.members {
-			m.latest.Generation = newestPinned[m.latest.ForkID]
-			isKept[m.latest.ForkID] = m.latest.Generation != 0
+	for _, m := range w.members {
+		if isDropped(m.latest) {
+			m.latest.Generation, m.completeGeneration = newestPinned[m.latest.ForkID], 0
+			w.cache.setSummary(w.slot, TreeKey{ForkID: m.latest.ForkID}, false)
 		}
 	}
-	w.members = slices.DeleteFunc(w.members, func(m *member) bool { return !isKept[m.latest.ForkID] })
-	w.cache.retainSummaries(w.slot, func(forkID id.Workspace) bool { return isKept[forkID] })
+	w.members = slices.DeleteFunc(w.members, func(m *member) bool { return m.latest.Generation == 0 })
 	w.recheckMembers()
 	return true
 }

@@ -167,8 +167,8 @@ func (w *Workspace) loadSegments() error {
 			w.retired = append(w.retired, segment)
 			continue
 		}
-		if w.segments = append(w.segments, segment); segment.tail {
-			w.tail.segment = segment
+		if w.segments = append(w.segments, segment); segment.tail && segment.size < minWatchedBytes {
+			w.tail.segment = segment // A watch could not tell appends through its name from other programs' writes.
 		}
 	}
 	for _, segment := range w.slot.inherited {

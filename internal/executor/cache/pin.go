@@ -198,6 +198,9 @@ func (p *Pin) MarkRemounted() {
 // WorkspaceID returns the root of the pinned workspace, under which its forks share files and layers.
 func (p *Pin) WorkspaceID() id.Workspace { return p.workspaceID }
 
+// ForkID returns the pinned workspace, or zero if that is the root.
+func (p *Pin) ForkID() id.Workspace { return p.key.ForkID }
+
 // Generation returns the pinned generation.
 func (p *Pin) Generation() manifest.Generation { return p.key.Generation }
 

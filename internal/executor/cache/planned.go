@@ -17,6 +17,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -27,13 +28,14 @@ import (
 // next executor. With its last chunk it is published, and is from then on a segment like any other.
 // A plan names chunks and no pack, because storage may move a chunk at any time.
 const (
-	// MinPlannedBytes is the size from which chunks get segments of their own. Fewer are appended to the tail.
-	MinPlannedBytes = 4 << 20
 	// The kernel serializes buffered writes to one file, so consecutive stripes of a large plan go to different segments.
 	stripeBytes  = 2 << 20
 	bytesPerLane = 24 << 20
 	maxLaneCount = 8
 )
+
+// MinPlannedBytes is the size from which chunks get segments of their own. Fewer are appended to the tail.
+var MinPlannedBytes = failpoint.Override[int64]("cache.min-planned-bytes", 4<<20)
 
 // An Observer follows the incomplete segments. Its methods must not call the cache.
 type Observer interface {
@@ -122,9 +124,9 @@ func layOutPlan(refs []chunk.Ref, byteCount int64) (layouts [][]extent) {
 	return append(layouts, slices.DeleteFunc(lanes, func(extents []extent) bool { return len(extents) == 0 })...)
 }
 
-// PlanChunks gives positions to those of refs that have none, unless they are fewer than MinPlannedBytes, and returns the rest, which may alias refs.
+// PlanChunks gives positions to those of refs that have none, unless they take fewer than minBytes, and returns the rest, which may alias refs.
 // It evicts unused workspaces if it must, and otherwise fails with no_space.
-func (w *Workspace) PlanChunks(refs []chunk.Ref) (unplanned []chunk.Ref, err error) {
+func (w *Workspace) PlanChunks(refs []chunk.Ref, minBytes int64) (unplanned []chunk.Ref, err error) {
 	w.planMutex.Lock()
 	defer w.planMutex.Unlock()
 	var byteCount int64
@@ -137,7 +139,7 @@ func (w *Workspace) PlanChunks(refs []chunk.Ref) (unplanned []chunk.Ref, err err
 	for _, ref := range unplanned {
 		byteCount += getDiskCost(ref.Size)
 	}
-	if byteCount < MinPlannedBytes {
+	if byteCount < minBytes {
 		return unplanned, nil
 	}
 	if err := w.cache.reserve(byteCount); err != nil {
@@ -185,7 +187,7 @@ func (w *Workspace) createPlannedSegment(extents []extent) (*Segment, error) {
 		return nil, err
 	}
 	s.setPlan(w, extents, make([]bool, len(extents)))
-	allocate := func() error { return w.cache.allocateFile(s.file, s.size) }
+	allocate := func() error { return unix.Fallocate(int(s.file.Fd()), 0, 0, s.size) }
 	if err = allocate(); errors.Is(err, unix.ENOSPC) && w.cache.Evict(s.size) {
 		err = allocate()
 	}
@@ -399,6 +401,7 @@ func (s *Segment) close() {
 		defer s.plan.writeMutex.Unlock()
 		s.plan.isClosed = true
 	}
+	s.endWatch()
 	_ = s.file.Close()
 	if s.IsIncomplete() {
 		s.plan.workspace.cache.notifyRetired(s.path) // A cached layer would keep its disk space.

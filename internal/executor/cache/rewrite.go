@@ -31,10 +31,10 @@ const (
 )
 
 // CheckSegments retires every current segment that is damaged or no longer has its
-// name, and copies its intact chunks to a new one. It costs two stat calls per unchanged segment, and a hash of the tail after an append.
+// name, and copies its intact chunks to a new one. It costs two stat calls per unchanged segment.
 func (w *Workspace) CheckSegments() {
 	isBad := func(segment *Segment) bool {
-		return segment.scrub(anyTime) || !segment.check() || !segment.isShareable()
+		return segment.findHiddenChange(&w.cache.writeWatcher) || !segment.check() || !segment.isShareable()
 	}
 	if !slices.ContainsFunc(w.listCurrentSegments(), isBad) {
 		return

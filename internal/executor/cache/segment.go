@@ -64,7 +64,8 @@ func alignSize(size int) int64 { return (int64(size) + BlockSize - 1) &^ (BlockS
 // all of its chunks are hashed again. Even then new pins get a copy, because the change may have been
 // undone after the kernel cached its bytes. An append also changes the stamp, and would hide a
 // simultaneous change. So a bulk download fills a file that has no name yet, and an
-// append to a published file checks the stamp first and schedules a scrub, which also precedes the next pin.
+// append to a published file checks the stamp first and schedules a scrub, which also precedes the next pin
+// unless a writeWatcher has seen no other write.
 type Segment struct {
 	id   SegmentID
 	path string
@@ -90,11 +91,14 @@ type Segment struct {
 	stamp       stamp
 	changeCount int // Changes that no verification has cleared.
 	// wasChanged says that another program changed the file, or its metadata, after it was known to be intact.
-	wasChanged  bool
-	appendTime  time.Time
-	scrubTime   time.Time
-	loggedCount int
-	dirty       bool // The index file lacks something.
+	wasChanged bool
+	appendTime time.Time
+	scrubTime  time.Time
+	// watch is nil unless other programs' writes are watched. mayHideChange says that an append came while they were not.
+	watch         *writeWatch
+	mayHideChange bool
+	loggedCount   int
+	dirty         bool // The index file lacks something.
 
 	pinCount int // Guarded by the workspace's mutex.
 }
@@ -241,7 +245,7 @@ func (s *Segment) append(chunks []chunk.Content, sizeLimit int64) ([]extent, err
 	}
 	err := s.writeBuffers(buffers, s.size, size)
 	if s.appendTime = time.Now(); s.published {
-		s.stamp = s.takeStamp()
+		s.stamp, s.mayHideChange = s.takeStamp(), s.mayHideChange || s.watch == nil
 		if s.scrubTime.IsZero() {
 			s.scrubTime = s.appendTime.Add(scrubDelay)
 		}
@@ -363,7 +367,7 @@ func (s *Segment) scrub(now time.Time) bool {
 	s.mutex.Lock()
 	due := !s.scrubTime.IsZero() && now.After(s.scrubTime)
 	if due {
-		s.scrubTime = time.Time{}
+		s.scrubTime, s.mayHideChange = time.Time{}, false
 	}
 	s.mutex.Unlock()
 	if !due || s.verify() {

@@ -96,6 +96,13 @@ func (w *Workspace) Retain() {
 // Release ends one Acquire or Retain.
 func (w *Workspace) Release() { w.cache.releaseSlot(w.slot) }
 
+// ReleaseUnused is Release, but does not postpone the workspace's eviction.
+func (w *Workspace) ReleaseUnused() {
+	w.cache.mutex.Lock()
+	defer w.cache.mutex.Unlock()
+	w.slot.referenceCount--
+}
+
 func (w *Workspace) listSegments() []*Segment {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
@@ -155,7 +162,7 @@ func (w *Workspace) ListMissing(tree manifest.Tree) []chunk.Ref {
 
 // PlanTree is PlanChunks for the chunks of tree, and also returns the size of those that had no position.
 // Its cost is the difference from the last planned tree.
-func (w *Workspace) PlanTree(tree manifest.Tree) (unplanned []chunk.Ref, byteCount int64, err error) {
+func (w *Workspace) PlanTree(tree manifest.Tree, minBytes int64) (unplanned []chunk.Ref, byteCount int64, err error) {
 	w.mutex.RLock()
 	indexVersion := w.indexVersion
 	w.mutex.RUnlock()
@@ -163,7 +170,7 @@ func (w *Workspace) PlanTree(tree manifest.Tree) (unplanned []chunk.Ref, byteCou
 	for _, ref := range refs {
 		byteCount += int64(ref.Size)
 	}
-	if unplanned, err = w.PlanChunks(refs); err == nil && len(unplanned) == 0 {
+	if unplanned, err = w.PlanChunks(refs, minBytes); err == nil && len(unplanned) == 0 {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		if w.indexVersion == indexVersion { // AttachPlanned need not look up each chunk again.

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxTailSize bounds what a mount hashes after an append.
+	// maxTailSize bounds what is hashed again after an append.
 	maxTailSize = 16 << 20
 	// indexBytesPerChunk bounds a chunk's share of the index file.
 	indexBytesPerChunk = 40
@@ -39,7 +39,7 @@ func EstimateSize(tree manifest.Tree) int64 { return tree.TotalBytes() + int64(t
 
 // NewWriter plans or reserves space for refs. It evicts unused workspaces if it must, and otherwise fails with no_space.
 func (w *Workspace) NewWriter(refs []chunk.Ref) (*Writer, error) {
-	unplanned, err := w.PlanChunks(refs)
+	unplanned, err := w.PlanChunks(refs, MinPlannedBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -5,16 +5,16 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/bits"
-	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/lazyregexp"
 )
 
 var (
-	levelReplacedName = regexp.MustCompile(`^(CURRENT|LOG|LOG\.old|MANIFEST-\d+|\d+\.log)$`)
-	levelTableName    = regexp.MustCompile(`^\d+\.ldb$`)
+	levelReplacedName = lazyregexp.New(`^(CURRENT|LOG|LOG\.old|MANIFEST-\d+|\d+\.log)$`)
+	levelTableName    = lazyregexp.New(`^\d+\.ldb$`)
 )
 
 // isLevelDBOnlyOpened relies on the sequence number, which every write increments. Opening also renames LOG, which has
@@ -22,7 +22,7 @@ var (
 func isLevelDBOnlyOpened(before, after database, changedNames []string) bool {
 	for _, name := range changedNames {
 		// A compaction deletes tables, and may be what the run is for.
-		if isNewTable := levelTableName.MatchString(name) && !before.getEntry(name).Exists(); !isNewTable && !levelReplacedName.MatchString(name) {
+		if isNewTable := levelTableName.Get().MatchString(name) && !before.getEntry(name).Exists(); !isNewTable && !levelReplacedName.Get().MatchString(name) {
 			return false
 		}
 	}
@@ -55,7 +55,7 @@ func readLevelState(d database) (state levelState, ok bool) {
 	}
 	for entry := range d.Tree.Children(d.directory) {
 		_, name := manifest.SplitPath(entry.Path)
-		if !strings.HasSuffix(name, ".log") || !levelReplacedName.MatchString(name) {
+		if !strings.HasSuffix(name, ".log") || !levelReplacedName.Get().MatchString(name) {
 			continue
 		}
 		batches, ok := readLevelRecords(d, name)

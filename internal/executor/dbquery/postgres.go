@@ -3,8 +3,9 @@ package dbquery
 import (
 	"bytes"
 	"encoding/binary"
-	"regexp"
 	"strconv"
+
+	"github.com/quillfern/snapws/internal/platform/lazyregexp"
 )
 
 // Offsets in global/pg_control, for the versions of PostgreSQL 12 to 18 on a 64-bit machine.
@@ -23,25 +24,25 @@ const (
 )
 
 var (
-	postgresScratchName = regexp.MustCompile(`^(global/pg_control|(global|base/\d+)/pg_internal\.init|base/pgsql_tmp|pg_stat(_tmp)?/[^/]+|` +
+	postgresScratchName = lazyregexp.New(`^(global/pg_control|(global|base/\d+)/pg_internal\.init|base/pgsql_tmp|pg_stat(_tmp)?/[^/]+|` +
 		`pg_(xact|subtrans|notify|multixact/(offsets|members))/[0-9A-F]+|pg_logical/replorigin_checkpoint|postmaster\.opts)$`)
 	// A query sets hint bits and prunes pages. VACUUM, which may be what the run is for, also changes the _vm fork.
-	postgresRelationName = regexp.MustCompile(`^((?:global|base/\d+)/\d+)(_fsm)?(\.\d+)?$`)
-	postgresSegmentName  = regexp.MustCompile(`^pg_wal/[0-9A-F]{8}([0-9A-F]{8})([0-9A-F]{8})$`)
+	postgresRelationName = lazyregexp.New(`^((?:global|base/\d+)/\d+)(_fsm)?(\.\d+)?$`)
+	postgresSegmentName  = lazyregexp.New(`^pg_wal/[0-9A-F]{8}([0-9A-F]{8})([0-9A-F]{8})$`)
 )
 
 // isPostgresOnlyStarted relies on the next transaction ID, which every write takes, between two clean shutdowns.
 func isPostgresOnlyStarted(before, after database, changedNames []string) bool {
 	var segmentNames []string
 	for _, name := range changedNames {
-		if relation := postgresRelationName.FindStringSubmatch(name); relation != nil {
+		if relation := postgresRelationName.Get().FindStringSubmatch(name); relation != nil {
 			// An unlogged sequence advances without a transaction ID.
 			if before.getEntry(name).Size != after.getEntry(name).Size || before.getEntry(relation[1]+"_init").Exists() {
 				return false
 			}
-		} else if postgresSegmentName.MatchString(name) {
+		} else if postgresSegmentName.Get().MatchString(name) {
 			segmentNames = append(segmentNames, name)
-		} else if !postgresScratchName.MatchString(name) {
+		} else if !postgresScratchName.Get().MatchString(name) {
 			return false
 		}
 	}
@@ -60,7 +61,7 @@ func isPostgresOnlyStarted(before, after database, changedNames []string) bool {
 // continuesLog reports whether the WAL still has the earlier checkpoint. A copy of the cluster with another history could have equal counters.
 func continuesLog(before, after database, segmentNames []string, checkpoint uint64) bool {
 	for _, name := range segmentNames {
-		size, numbers := uint64(before.getEntry(name).Size), postgresSegmentName.FindStringSubmatch(name)
+		size, numbers := uint64(before.getEntry(name).Size), postgresSegmentName.Get().FindStringSubmatch(name)
 		high, _ := strconv.ParseUint(numbers[1], 16, 32) // The pattern admits only hexadecimal digits.
 		low, _ := strconv.ParseUint(numbers[2], 16, 32)
 		if offset := checkpoint - (high<<32 + low*size); offset < size {

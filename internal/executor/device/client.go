@@ -10,16 +10,15 @@ import (
 	"os"
 	"os/exec"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
-	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/platform/durable"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/internal/platform/socketpath"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -63,8 +62,6 @@ type Client struct {
 	regenerate     func(ctx context.Context, plan []byte) ([]byte, error)
 	hasRegenerator chan struct{}
 
-	isLoopSwitchDisabled atomic.Bool
-
 	// connectMutex guards isClosed, and serializes the changes of session.
 	connectMutex sync.Mutex
 	isClosed     bool
@@ -107,6 +104,14 @@ func (c *Client) getSession() *Session {
 		return nil
 	}
 	return c.session
+}
+
+// ExpectsStandby reports whether the connected server has a standby, or else whether this client would start one that has, if the kernel allows.
+func (c *Client) ExpectsStandby() bool {
+	if session := c.getSession(); session != nil {
+		return session.hasStandby
+	}
+	return c.config.ServerArguments != nil
 }
 
 // Connect returns the session with the running server, and starts one if there is none.
@@ -199,6 +204,9 @@ func (c *Client) dialServer(deadline time.Time) ([]Inherited, error) {
 	if err != nil {
 		return nil, err
 	}
+	if size := failpoint.Override("device.socket-buffer-bytes", 0); size > 0 {
+		_ = socket.SetWriteBuffer(size) // The kernel raises size to its minimum.
+	}
 	session := newSession(c, newConnection(socket))
 	inherited, err := session.readHandshake(deadline)
 	if err != nil {
@@ -271,11 +279,11 @@ func (c *Client) ForgetFailures() {
 	}
 }
 
-// CheckSupport fails if this process could not start a server.
-func CheckSupport() error {
-	connection, err := openFUSE()
+// CheckSupport fails if this process could not start a server. supportsStandby says that the kernel lets a standby take over.
+func CheckSupport() (supportsStandby bool, _ error) {
+	connection, root, initRequest, err := mountFileSystem()
 	if err != nil {
-		return err
+		return false, err
 	}
-	return unix.Close(connection)
+	return supportsResend(initRequest), errors.Join(connection.Close(), root.Close())
 }

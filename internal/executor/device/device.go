@@ -4,25 +4,28 @@
 //	                                                  | miss, fill
 //	                                               executor -> peers and storage
 //
-// The server is a process of its own, so that reads survive the executor's restart. Its invariants (I3):
+// The server is a process of its own, so that reads survive the executor's restart, and its standby lets them survive its own death.
+// Its invariants (I3):
 //
 //  1. A read gets all of its bytes or EIO, never a short reply, which the kernel would fill with zeros.
 //  2. A block is served only after the executor has reported that it wrote verified content there.
 //     That knowledge is only in memory, and an incomplete segment has no name, so a power loss leaves nothing to distrust.
 //  3. Before a read fails, a durable record names its segment.
-//  4. A server that ends while a virtual file is open leaves its marker, which the executor turns into such a record for the server.
+//  4. A server that ends with its standby while a virtual file is open leaves its marker, which the executor turns into such a record for the server.
 //     After a reboot that holds only for the mounts that changed after the server's end, whose time the kernel records.
 //
 // A mount that depends on a recorded segment or server cannot commit.
 package device
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
@@ -35,7 +38,8 @@ const (
 	blockSize = 4096
 	// maxPacketBytes has room for the presence of a segment of 1 GiB.
 	maxPacketBytes = 64 << 10
-	maxFileCount   = 2
+	// A segment comes with segmentFileCount descriptors, and no message with more than maxFileCount.
+	segmentFileCount, maxFileCount = 2, 4
 )
 
 // ID names a segment or an instance of the server.
@@ -127,9 +131,38 @@ func (c *connection) sendMessage(message proto.Message, descriptors ...int) erro
 }
 
 // receiveMessage returns the files that came with message. The caller closes them.
-func (c *connection) receiveMessage(message proto.Message) (files []*os.File, err error) {
+func (c *connection) receiveMessage(message proto.Message) ([]*os.File, error) {
+	return c.readMessage(message, 0)
+}
+
+// peekMessage is receiveMessage, but leaves the packet in the socket until discardMessage.
+func (c *connection) peekMessage(message proto.Message) ([]*os.File, error) {
+	return c.readMessage(message, unix.MSG_PEEK)
+}
+
+func (c *connection) discardMessage() error {
+	_, _, _, err := c.readPacket(nil, 0)
+	return err
+}
+
+// readPacket skips ECONNRESET, which the kernel reports once, ahead of the packets that a killed peer has sent.
+func (c *connection) readPacket(control []byte, requestFlags int) (length, controlLength, flags int, err error) {
+	socket, err := c.SyscallConn()
+	if err != nil {
+		return 0, 0, 0, err
+	}
+	waitErr := socket.Read(func(descriptor uintptr) bool {
+		for err = unix.EINTR; errors.Is(err, unix.EINTR) || errors.Is(err, unix.ECONNRESET); {
+			length, controlLength, flags, _, err = unix.Recvmsg(int(descriptor), c.buffer, control, requestFlags|unix.MSG_CMSG_CLOEXEC)
+		}
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	return length, controlLength, flags, cmp.Or(waitErr, os.NewSyscallError("recvmsg", err))
+}
+
+func (c *connection) readMessage(message proto.Message, requestFlags int) (files []*os.File, err error) {
 	control := make([]byte, unix.CmsgSpace(4*maxFileCount))
-	length, controlLength, flags, _, err := c.ReadMsgUnix(c.buffer, control)
+	length, controlLength, flags, err := c.readPacket(control, requestFlags)
 	if err != nil {
 		return nil, err
 	}
@@ -152,6 +185,11 @@ func (c *connection) receiveMessage(message proto.Message) (files []*os.File, er
 		return nil, err
 	}
 	return files, nil
+}
+
+// reopenFile returns a read-only open file description of its own. A sync of the cache's would consume the writeback error that the cache must see.
+func reopenFile(descriptor int) (*os.File, error) {
+	return os.Open("/proc/self/fd/" + strconv.Itoa(descriptor))
 }
 
 func closeFiles(files []*os.File) {

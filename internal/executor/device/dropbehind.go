@@ -8,7 +8,7 @@ import (
 
 // What the server has served is in the page cache twice: for the segment's file and for the image. It drops the first copy,
 // so the next reads reuse those pages, and a cold full read takes as much new memory as the workspace has, not twice that.
-// When the image's copy goes, the first one is read back for the mounts that name the complete file. See journal/cold-reads.md.
+// Later mounts share that image, once it has switched to the complete file. See journal/cold-reads.md and journal/page-cache.md.
 const (
 	// regionBytes is the largest folio. The kernel drops only whole ones.
 	regionBytes = 2 << 20
@@ -45,9 +45,15 @@ func (s *server) dropRegions() {
 			return
 		case r := <-s.drops:
 			r.advise(func(descriptor int) {
-				// Only clean pages can be dropped. A failure only keeps them.
-				_ = unix.SyncFileRange(descriptor, r.offset, regionBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-				_ = unix.Fadvise(descriptor, r.offset, regionBytes, unix.FADV_DONTNEED)
+				file, err := reopenFile(descriptor)
+				if err != nil {
+					return
+				}
+				defer file.Close()
+				// Only clean pages can be dropped, and those that the disk has refused are the only copy.
+				if unix.SyncFileRange(int(file.Fd()), r.offset, regionBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) == nil {
+					_ = unix.Fadvise(descriptor, r.offset, regionBytes, unix.FADV_DONTNEED) // A failure only keeps the pages.
+				}
 			})
 		}
 	}
@@ -57,17 +63,4 @@ func (r region) advise(call func(descriptor int)) {
 	if connection, err := r.file.SyscallConn(); err == nil {
 		_ = connection.Control(func(descriptor uintptr) { call(int(descriptor)) }) // The segment may be closed by now.
 	}
-}
-
-// close reads the dropped regions back, unless the segment was deleted. No image has it open any more.
-func (v *segment) close() {
-	var status unix.Stat_t
-	if unix.Fstat(int(v.file.Fd()), &status) == nil && status.Nlink > 0 {
-		for index, count := range v.servedBytes {
-			if r := (region{v.file, int64(index) * regionBytes}); count >= minServedBytes {
-				r.advise(func(descriptor int) { _ = unix.Fadvise(descriptor, r.offset, regionBytes, unix.FADV_WILLNEED) })
-			}
-		}
-	}
-	closeFiles([]*os.File{v.file, v.plan})
 }

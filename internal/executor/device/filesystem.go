@@ -1,22 +1,29 @@
 package device
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/internal/platform/mountapi"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 const (
 	maxReadBytes = 1 << 20
+	// maxInitBytes is FUSE_MIN_READ_BUFFER.
+	maxInitBytes = 8192
+	// resentFlag is FUSE_UNIQUE_RESEND, which marks the ID of a request that is sent again.
+	resentFlag = 1 << 63
 	// maxWaitingReads is the kernel's limit. At it, reads of present blocks wait too.
 	maxWaitingReads = 65535
 	// attributeTimeout lets the kernel keep a file's size, which never changes.
@@ -31,22 +38,33 @@ type fileSystem struct {
 	*server
 }
 
-func openFUSE() (int, error) {
-	connection, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
-	return connection, os.NewSyscallError("open /dev/fuse", err)
+// mountFileSystem returns /dev/fuse, its mount, which is attached nowhere, and the kernel's first request, which awaits its reply.
+func mountFileSystem() (connection, root *os.File, initRequest []byte, err error) {
+	descriptor, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, nil, os.NewSyscallError("open /dev/fuse", err)
+	}
+	connection = os.NewFile(uintptr(descriptor), "/dev/fuse")
+	options := []string{"ro", "source=snapws", fmt.Sprint("fd=", descriptor), "rootmode=40000", "user_id=0", "group_id=0", "allow_other", "default_permissions"}
+	if descriptor, err = mountapi.CreateMount("fuse", options, mountapi.SafeAttributes); err != nil {
+		return nil, nil, nil, errors.Join(err, connection.Close())
+	}
+	root, initRequest = os.NewFile(uintptr(descriptor), "root"), make([]byte, maxInitBytes)
+	length, err := connection.Read(initRequest)
+	if err != nil {
+		return nil, nil, nil, errors.Join(err, connection.Close(), root.Close())
+	}
+	return connection, root, initRequest[:length], nil
 }
 
-// mountFileSystem returns the request loop of s, and the descriptor of its mount, which is attached nowhere.
-func mountFileSystem(s *server) (_ requestLoop, root int, err error) {
-	connection, err := openFUSE()
-	if err != nil {
-		return requestLoop{}, -1, err
-	}
-	options := []string{"ro", "source=snapws", fmt.Sprint("fd=", connection), "rootmode=40000", "user_id=0", "group_id=0", "allow_other", "default_permissions"}
-	if root, err = mountapi.CreateMount("fuse", options, mountapi.SafeAttributes); err != nil {
-		unix.Close(connection)
-		return requestLoop{}, -1, err
-	}
+// supportsResend reports whether the kernel that sent initRequest has FUSE_NOTIFY_RESEND (Linux 6.9).
+func supportsResend(initRequest []byte) bool {
+	var in fuse.InitIn
+	copy(unsafe.Slice((*byte)(unsafe.Pointer(&in)), unsafe.Sizeof(in)), initRequest)
+	return in.Flags64()&fuse.CAP_HAS_RESEND != 0 && failpoint.Override("device.supports-resend", 1) == 1
+}
+
+func newRequestLoop(s *server) requestLoop {
 	protocol := fuse.NewProtocolServer(fileSystem{fuse.NewDefaultRawFileSystem(), s}, &fuse.MountOptions{
 		MaxWrite: maxReadBytes, MaxBackground: maxWaitingReads, DisableXAttrs: true,
 		Logger: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
@@ -55,7 +73,7 @@ func mountFileSystem(s *server) (_ requestLoop, root int, err error) {
 		// Passthrough is unused, and negotiating it would count as one of the kernel's two levels of stacking.
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 	})
-	return requestLoop{s, connection, protocol}, root, nil
+	return requestLoop{s, int(s.fuse.Fd()), protocol}
 }
 
 func (f fileSystem) getSegment(nodeID uint64) *segment {
@@ -101,7 +119,8 @@ func (f fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) 
 	if v == nil {
 		return fuse.ENOENT
 	}
-	v.openCount++
+	out.Fh = in.Unique &^ resentFlag // A request that is sent again opens the same handle.
+	f.openHandle(v, out.Fh)
 	v.wasReadComplete = false
 	out.OpenFlags = fuse.FOPEN_DIRECT_IO
 	return fuse.OK
@@ -112,8 +131,11 @@ func (f fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return f
 func (f fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.nodes[in.NodeId].openCount--
-	f.removeUnused()
+	if v := f.nodes[in.NodeId]; v != nil { // A request that is sent again may have removed it.
+		delete(v.handles, in.Fh)
+		f.replicate(&pb.StandbyRecord{NodeId: v.nodeID, Change: &pb.StandbyRecord_ReleasedHandle{ReleasedHandle: in.Fh}})
+		f.removeUnused()
+	}
 }
 
 // Read ignores interrupts. The kernel lets a reader be killed while its request is still waiting here.

@@ -33,6 +33,7 @@ func (s *Session) OpenGeneratedFile(failureID ID, size int64, plan []byte, gener
 		return nil, err
 	}
 	fileID := id.New[ID]()
+	copy(fileID[:len(family{})], failureID[:])
 	s.addGenerated(fileID, file, size, generate)
 	defer s.sendRelease(fileID)
 	if err := s.addFile(&pb.DeviceSegment{Id: fileID.Bytes(), Size: size, FailureId: failureID.Bytes()}, file, plan); err != nil {

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gofrs/flock"
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -23,8 +22,8 @@ import (
 )
 
 const (
-	// DefaultReadTimeout is well above the time for which runs and executors are paused or restarted.
-	DefaultReadTimeout = time.Hour
+	// DefaultReadTimeout is the default lease: for that long, storage keeps what a mount lacks.
+	DefaultReadTimeout = 24 * time.Hour
 	// firstConnectionTimeout ends a server whose executor died before it connected.
 	firstConnectionTimeout = time.Minute
 	lockRetryInterval      = 5 * time.Millisecond
@@ -47,7 +46,7 @@ type segment struct {
 	// servedBytes counts what was read of each region.
 	servedBytes []int64
 	// The segment exists while the kernel has it open or the connected executor retains it.
-	openCount  int
+	handles    map[uint64]struct{}
 	isRetained bool
 	// isComplete is set once the executor has released the segment with all of its blocks.
 	// wasReadComplete is set if a read has found it so since the last opening and the last executor's connection.
@@ -62,7 +61,12 @@ type segment struct {
 type server struct {
 	directory  directory
 	instanceID ID
-	root       int
+	// fuse is /dev/fuse, and initRequest the first request that it delivered.
+	fuse, root, lock, listener *os.File
+	initRequest                []byte
+	standbyArguments           []string
+	// closeMutex serializes closeMounts. It is taken before mutex.
+	closeMutex sync.Mutex
 	closes     errgroup.Group
 	drops      chan region
 	// idle is closed once the server has no executor and no segment. It then accepts neither.
@@ -74,39 +78,51 @@ type server struct {
 	lastNodeID  uint64
 	readTimeout time.Duration
 	executor    *connection
-	isIdle      bool
+	// isGreeting is set until executor has the inherited segments. A standby could not continue that handshake.
+	isGreeting bool
+	standby    *standby
+	isIdle     bool
+}
+
+// ServerConfig configures a server.
+type ServerConfig struct {
+	Directory string
+	// StandbyArguments make this executable call ServeStandby. Without them, the server has no standby.
+	StandbyArguments []string
+}
+
+func newServer(config ServerConfig) *server {
+	s := &server{
+		directory: directory(config.Directory), standbyArguments: config.StandbyArguments, idle: make(chan struct{}), drops: make(chan region, dropQueueLength),
+		segments: map[ID]*segment{}, nodes: map[uint64]*segment{}, lastNodeID: fuse.FUSE_ROOT_ID, readTimeout: DefaultReadTimeout,
+	}
+	s.closes.SetLimit(maxClosingMounts)
+	return s
 }
 
 // Serve runs the device server of a directory until no executor is connected and no virtual file is open.
 // The end of ctx does not stop it earlier, because that would fail the reads of runs.
-func Serve(ctx context.Context, path string) error {
-	s := &server{
-		directory: directory(path), instanceID: id.New[ID](), idle: make(chan struct{}), drops: make(chan region, dropQueueLength),
-		segments: map[ID]*segment{}, nodes: map[uint64]*segment{}, lastNodeID: fuse.FUSE_ROOT_ID, readTimeout: DefaultReadTimeout,
-	}
-	s.closes.SetLimit(maxClosingMounts)
-	if err := durable.MakePrivateDirectory(path); err != nil {
+func Serve(ctx context.Context, config ServerConfig) (err error) {
+	s := newServer(config)
+	s.instanceID = id.New[ID]()
+	if err := durable.MakePrivateDirectory(config.Directory); err != nil {
 		return err
 	}
-	lock := flock.New(s.directory.getLockPath())
-	if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil {
-		return fmt.Errorf("wait for the other device server of %q: %w", path, err)
+	if s.lock, err = lockFile(ctx, s.directory.getLockPath()); err != nil {
+		return fmt.Errorf("wait for the other device server of %q: %w", config.Directory, err)
 	}
-	defer lock.Close()
+	defer s.lock.Close()
 	bootID, err := readBootID()
 	if err = errors.Join(err, s.directory.recordLostServer()); err != nil {
 		return err
 	}
-	loop, root, err := mountFileSystem(s)
-	if err != nil {
+	if s.fuse, s.root, s.initRequest, err = mountFileSystem(); err != nil {
 		return err
 	}
-	s.root = root
-	defer os.NewFile(uintptr(root), "root").Close()
-	loopCount := getLoopCount()
-	aborted := make(chan error, loopCount)
-	for range loopCount {
-		go func() { aborted <- loop.serveRequests() }()
+	defer s.root.Close()
+	loop := newRequestLoop(s)
+	if loop.handleBlocking(s.initRequest, maxHeaderBytes); !supportsResend(s.initRequest) {
+		s.standbyArguments = nil
 	}
 	if err := s.directory.startExitRecorder(); err != nil {
 		return err
@@ -114,41 +130,94 @@ func Serve(ctx context.Context, path string) error {
 	if err := os.WriteFile(s.directory.getMarkerPath(), append(s.instanceID.Bytes(), bootID...), 0o600); err != nil {
 		return err
 	}
+	if s.listener, err = listen(s.directory.getSocketPath()); err != nil {
+		return err
+	}
+	defer s.listener.Close()
+	return s.run(loop)
+}
+
+// run serves the kernel and the executors, as the first process of the instance or as a successor.
+func (s *server) run(loop requestLoop) error {
 	go s.directory.syncMarker()
-	listener, err := listen(s.directory.getSocketPath())
+	listener, err := net.FileListener(s.listener)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	go s.acceptExecutors(listener)
+	if s.standbyArguments != nil {
+		ctx, killStandby := context.WithCancel(context.Background())
+		var maintenance sync.WaitGroup
+		defer maintenance.Wait()
+		defer killStandby()
+		started := make(chan struct{})
+		maintenance.Go(func() { s.maintainStandby(ctx, started) })
+		<-started
+	}
+	loopCount := getLoopCount()
+	aborted := make(chan error, loopCount)
+	for range loopCount {
+		go func() { aborted <- loop.serveRequests() }()
+	}
+	go s.acceptExecutors(listener.(*net.UnixListener), s.executor)
 	for range dropThreadCount {
 		go s.dropRegions()
 	}
 	defer time.AfterFunc(firstConnectionTimeout, func() { s.disconnect(nil) }).Stop()
 	select {
 	case <-s.idle:
-		return os.Remove(s.directory.getMarkerPath())
+		if err := os.Remove(s.directory.getMarkerPath()); !errors.Is(err, os.ErrNotExist) { // A predecessor may have removed it.
+			return err
+		}
+		return nil
 	case err := <-aborted:
 		return fmt.Errorf("the FUSE connection was aborted: %w", err)
 	}
 }
 
-func listen(path string) (*net.UnixListener, error) {
+// lockFile returns a locked file. The lock lasts until every process that has its descriptor has closed it.
+func lockFile(ctx context.Context, path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o600)
+	for err == nil {
+		if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+			return file, nil
+		} else if errors.Is(err, unix.EWOULDBLOCK) {
+			time.Sleep(lockRetryInterval)
+			err = ctx.Err()
+		}
+	}
+	file.Close()
+	return nil, err
+}
+
+// listen returns a listening socket. Closing it leaves path, which may be a later server's by then.
+func listen(path string) (*os.File, error) {
 	shortPath, release, err := socketpath.Shorten(path)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	_ = os.Remove(path) // Listening reports a socket that remains.
-	listener, err := net.ListenUnix("unixpacket", &net.UnixAddr{Name: shortPath})
-	if err == nil {
-		listener.SetUnlinkOnClose(false) // The path may be a later server's by then.
+	_ = os.Remove(path) // Binding reports a socket that remains.
+	socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("socket", err)
 	}
-	return listener, err
+	if err = unix.Bind(socket, &unix.SockaddrUnix{Name: shortPath}); err == nil {
+		err = unix.Listen(socket, unix.SOMAXCONN)
+	}
+	if err != nil {
+		unix.Close(socket)
+		return nil, &os.PathError{Op: "listen", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(socket), path), nil
 }
 
 // acceptExecutors serves one executor at a time, so every request of one is handled before the next connects.
-func (s *server) acceptExecutors(listener *net.UnixListener) {
+// inherited is the executor of a predecessor, or nil.
+func (s *server) acceptExecutors(listener *net.UnixListener, inherited *connection) {
+	if inherited != nil {
+		s.serveExecutor(inherited, s.sendReady) // The predecessor may not have sent it. An executor ignores a second one.
+	}
 	for {
 		socket, err := listener.AcceptUnix()
 		if errors.Is(err, net.ErrClosed) {
@@ -158,15 +227,22 @@ func (s *server) acceptExecutors(listener *net.UnixListener) {
 			time.Sleep(recordRetryInterval)
 			continue
 		}
-		executor := newConnection(socket)
-		err = s.sendHandshake(executor)
-		for err == nil {
-			err = s.handleRequest(executor)
-		}
-		slog.Info("the executor disconnected", "cause", err)
-		executor.Close()
-		s.disconnect(executor)
+		s.serveExecutor(newConnection(socket), s.sendHandshake)
 	}
+}
+
+func (s *server) serveExecutor(executor *connection, greet func(*connection) error) {
+	// An executor that is gone has still left its last requests in the socket.
+	err := greet(executor)
+	if errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET) {
+		err = nil
+	}
+	for err == nil {
+		err = s.handleRequest(executor)
+	}
+	slog.Info("the executor disconnected", "cause", err)
+	executor.Close()
+	s.disconnect(executor)
 }
 
 // sendHandshake hands over the incomplete segments, and repeats the misses of the reads that wait.
@@ -179,11 +255,11 @@ func (s *server) sendHandshake(executor *connection) error {
 	inherited := map[*segment]Presence{}
 	for _, v := range s.segments {
 		v.isComplete, v.wasReadComplete = v.presence.HasRange(0, v.size), false
-		if v.isRetained = !v.isComplete; v.isRetained {
+		if s.setRetained(v, !v.isComplete); v.isRetained {
 			inherited[v] = slices.Clone(v.presence)
 		}
 	}
-	s.executor = executor
+	s.executor, s.isGreeting = executor, true
 	for v := range inherited {
 		for _, w := range v.waiters {
 			s.sendInBackground(w.newMiss(v))
@@ -197,7 +273,16 @@ func (s *server) sendHandshake(executor *connection) error {
 			return err
 		}
 	}
-	return executor.sendMessage(&pb.DeviceEvent{Event: &pb.DeviceEvent_Ready{Ready: s.instanceID.Bytes()}}, s.root)
+	s.mutex.Lock()
+	s.isGreeting = false
+	s.replicateExecutor()
+	s.mutex.Unlock()
+	return s.sendReady(executor)
+}
+
+func (s *server) sendReady(executor *connection) error {
+	event := &pb.DeviceEvent{Event: &pb.DeviceEvent_Ready{Ready: s.instanceID.Bytes()}, HasStandby: s.standbyArguments != nil}
+	return executor.sendMessage(event, int(s.root.Fd()))
 }
 
 // sendInBackground requires the mutex. A paused executor must not keep a read from its timeout.
@@ -215,8 +300,9 @@ func (s *server) disconnect(executor *connection) {
 		return
 	}
 	s.executor = nil
+	s.replicateExecutor()
 	for _, v := range s.segments {
-		v.isRetained = false
+		s.setRetained(v, false)
 	}
 	s.removeUnused()
 }
@@ -224,13 +310,14 @@ func (s *server) disconnect(executor *connection) {
 // removeUnused requires the mutex.
 func (s *server) removeUnused() {
 	for _, v := range s.segments {
-		if v.openCount == 0 && !v.isRetained {
+		if len(v.handles) == 0 && !v.isRetained {
+			s.replicate(&pb.StandbyRecord{NodeId: v.nodeID, Change: &pb.StandbyRecord_IsRemoved{IsRemoved: true}})
 			delete(s.segments, v.id)
 			delete(s.nodes, v.nodeID)
 			if v.failureID != nil {
 				s.sendInBackground(&pb.DeviceEvent{Event: &pb.DeviceEvent_RemovedId{RemovedId: v.id.Bytes()}})
 			}
-			go v.close()
+			go closeFiles([]*os.File{v.file, v.plan})
 		}
 	}
 	if s.executor == nil && len(s.segments) == 0 && !s.isIdle {
@@ -241,19 +328,26 @@ func (s *server) removeUnused() {
 
 func (s *server) handleRequest(executor *connection) error {
 	var request pb.DeviceRequest
-	files, err := executor.receiveMessage(&request)
+	files, err := executor.peekMessage(&request)
 	if err != nil {
+		return err
+	}
+	if request.GetCloseMount() { // The socket must not have the mount's last reference.
+		err = executor.discardMessage()
+		s.closeAfterWaiters(files)
 		return err
 	}
 	s.mutex.Lock()
 	switch operation := request.GetOperation().(type) {
 	case *pb.DeviceRequest_ReadTimeoutNs:
 		s.readTimeout = time.Duration(operation.ReadTimeoutNs)
+		s.replicateReadTimeout()
 	case *pb.DeviceRequest_Add:
 		files = s.addSegment(operation.Add, files)
 	case *pb.DeviceRequest_Fill:
 		if v := s.findSegment(operation.Fill.GetSegmentId()); v != nil {
 			v.presence.addRange(operation.Fill.GetOffset(), operation.Fill.GetLength())
+			s.replicate(&pb.StandbyRecord{NodeId: v.nodeID, Change: &pb.StandbyRecord_Filled{Filled: operation.Fill}})
 			v.hasTimedOut = false
 			v.endWaiters(nil, func(w *waiter) bool { return v.presence.HasRange(w.offset, w.length) })
 		}
@@ -263,19 +357,17 @@ func (s *server) handleRequest(executor *connection) error {
 		}
 	case *pb.DeviceRequest_ReleaseSegmentId:
 		if v := s.findSegment(operation.ReleaseSegmentId); v != nil {
-			v.isRetained, v.isComplete = false, v.presence.HasRange(0, v.size)
+			s.setRetained(v, false)
+			v.isComplete = v.presence.HasRange(0, v.size)
 			s.announceComplete(v)
 			s.removeUnused()
 		}
-	case *pb.DeviceRequest_CloseMount:
-		s.closeAfterWaiters(files)
-		files = nil
 	}
 	s.mutex.Unlock()
-	if closeFiles(files); request.GetTicket() == 0 {
-		return nil
+	if closeFiles(files); request.GetTicket() != 0 {
+		err = executor.sendMessage(&pb.DeviceEvent{Event: &pb.DeviceEvent_Ticket{Ticket: request.GetTicket()}})
 	}
-	return executor.sendMessage(&pb.DeviceEvent{Event: &pb.DeviceEvent_Ticket{Ticket: request.GetTicket()}})
+	return errors.Join(err, executor.discardMessage())
 }
 
 func (s *server) findSegment(wireID []byte) *segment {
@@ -287,20 +379,28 @@ func (s *server) findSegment(wireID []byte) *segment {
 func (s *server) addSegment(added *pb.DeviceSegment, files []*os.File) []*os.File {
 	segmentID, err := id.FromBytes[ID](added.GetId())
 	if v := s.segments[segmentID]; v != nil {
-		v.isRetained = true
-	} else if err == nil && len(files) == maxFileCount {
+		s.setRetained(v, true)
+	} else if err == nil && len(files) == segmentFileCount {
 		s.lastNodeID++
 		_ = unix.Fadvise(int(files[0].Fd()), 0, 0, unix.FADV_RANDOM) // The image reads ahead, and a second readahead would undo each drop.
-		v = &segment{id: segmentID, nodeID: s.lastNodeID, size: added.GetSize(), file: files[0], plan: files[1], failureID: added.GetFailureId(), isRetained: true}
-		v.presence, v.servedBytes = make(Presence, (v.size/blockSize+7)/8), make([]int64, v.size/regionBytes+1)
-		s.segments[v.id], s.nodes[v.nodeID] = v, v
+		s.replicateSegment(s.insertSegment(segmentID, s.lastNodeID, added, files))
 		return nil
 	}
 	return files
 }
 
+// insertSegment adds a retained segment that has no content.
+func (s *server) insertSegment(segmentID ID, nodeID uint64, added *pb.DeviceSegment, files []*os.File) *segment {
+	v := &segment{id: segmentID, nodeID: nodeID, size: added.GetSize(), file: files[0], plan: files[1], failureID: added.GetFailureId(), isRetained: true}
+	v.presence, v.servedBytes, v.handles = make(Presence, (v.size/blockSize+7)/8), make([]int64, v.size/regionBytes+1), map[uint64]struct{}{}
+	s.segments[v.id], s.nodes[v.nodeID] = v, v
+	return v
+}
+
 // closeAfterWaiters keeps mounts until the reads that wait now have ended. See Client.CloseMount.
 func (s *server) closeAfterWaiters(mounts []*os.File) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	var waiters []*waiter
 	for _, v := range s.segments {
 		waiters = append(waiters, v.waiters...)
@@ -309,6 +409,6 @@ func (s *server) closeAfterWaiters(mounts []*os.File) {
 		for _, w := range waiters {
 			<-w.done
 		}
-		s.closes.Go(func() error { closeFiles(mounts); return nil })
+		s.closeMounts(mounts)
 	}()
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -27,6 +28,7 @@ type Session struct {
 	client     *Client
 	connection *connection
 	root       *os.File
+	hasStandby bool
 	// ctx ends with the connection.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -41,7 +43,9 @@ type Session struct {
 	retained   map[ID]bool
 	generated  map[ID]*generatedFile
 	lastTicket uint64
-	replies    map[uint64]chan struct{}
+	// completeFiles has the announced segments whose loop devices have not been looked for yet.
+	completeFiles map[ID]*os.File
+	replies       map[uint64]chan struct{}
 	// sendQueue starts with the request that is being sent. isStalled is set from a sendTimeout until it is empty.
 	sendQueue []queuedRequest
 	isStalled bool
@@ -50,6 +54,7 @@ type Session struct {
 func newSession(client *Client, connection *connection) *Session {
 	s := &Session{client: client, connection: connection, retained: map[ID]bool{}, replies: map[uint64]chan struct{}{}}
 	s.generated, s.handshakeDone = map[ID]*generatedFile{}, make(chan struct{})
+	s.completeFiles = map[ID]*os.File{}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -80,7 +85,7 @@ func (s *Session) readHandshake(deadline time.Time) (inherited []Inherited, err 
 		var event pb.DeviceEvent
 		var files []*os.File
 		switch files, err = s.connection.receiveMessage(&event); {
-		case event.GetInherited() != nil && len(files) == maxFileCount:
+		case event.GetInherited() != nil && len(files) == segmentFileCount:
 			segment := Inherited{File: files[0], Presence: event.GetInherited().GetPresence()}
 			segment.ID, _ = id.FromBytes[ID](event.GetInherited().GetId()) // The server checked it.
 			segment.Plan, err = io.ReadAll(io.NewSectionReader(files[1], 0, math.MaxInt64))
@@ -91,7 +96,7 @@ func (s *Session) readHandshake(deadline time.Time) (inherited []Inherited, err 
 			}
 		case event.GetReady() != nil && len(files) == 1:
 			s.ServerID, err = id.FromBytes[ID](event.GetReady())
-			s.root, files = files[0], nil
+			s.root, s.hasStandby, files = files[0], event.GetHasStandby(), nil
 		default:
 			s.handleEvent(&event)
 		}
@@ -113,7 +118,7 @@ func (s *Session) receiveEvents() {
 		var event pb.DeviceEvent
 		files, err := s.connection.receiveMessage(&event)
 		if segmentID, idErr := id.FromBytes[ID](event.GetCompleteId()); idErr == nil && len(files) == 1 {
-			s.client.tasks.Go(func() { s.switchLoopDevices(segmentID, files[0]) })
+			s.queueSwitch(segmentID, files[0])
 			continue
 		}
 		if closeFiles(files); err == nil {
@@ -142,6 +147,7 @@ func (s *Session) handleEvent(event *pb.DeviceEvent) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if reply := s.replies[event.GetTicket()]; reply != nil {
+		delete(s.replies, event.GetTicket()) // A standby that takes over may repeat the ticket.
 		reply <- struct{}{}
 	}
 }
@@ -226,6 +232,7 @@ func (s *Session) openVirtualFile(segmentID ID) (*os.File, error) {
 }
 
 func (s *Session) addSegment(segmentID ID, file *os.File, size int64, plan []byte) error {
+	failpoint.Reach("device.add-segment")
 	if err := s.addFile(&pb.DeviceSegment{Id: segmentID.Bytes(), Size: size}, file, plan); err != nil {
 		return err
 	}

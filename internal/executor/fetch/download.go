@@ -28,7 +28,9 @@ type download struct {
 	workspace *workspace
 	key       cache.TreeKey
 	origin    origin
-	refs      []chunk.Ref // In path order.
+	// scope is the result of Sharing.getScope.
+	scope string
+	refs  []chunk.Ref // In path order.
 	// getPositions maps the hashes to their indexes in refs.
 	getPositions func() map[chunk.Hash]int32
 	// cold is set if the workspace had no complete generation.
@@ -118,7 +120,7 @@ func (o *operation) planDownloads(refs []chunk.Ref, running []*download) (joined
 	}
 	d := &download{
 		workspace: o.workspace, key: o.request.getKey(), origin: origin{o.request.WorkspaceID, o.request.MinIndex},
-		refs: refs, totalBytes: peer.SumSizes(refs), done: make(chan struct{}),
+		refs: refs, totalBytes: peer.SumSizes(refs), done: make(chan struct{}), scope: o.fetcher.config.Sharing.getScope(o.request.Name),
 	}
 	if d.writer, err = o.NewWriter(refs); err != nil {
 		return nil, nil, err
@@ -189,12 +191,13 @@ func (d *download) run() {
 		d.mutex.Lock()
 		d.startLocating()
 		d.mutex.Unlock()
-		f.startTask(func() { f.config.Packs.WarmConnections(f.ctx) })
+		f.startTask(func() { w.packs.WarmConnections(f.ctx) })
 		d.tasks.Go(func() { d.getPositions() })
 	}
 	if d.totalBytes >= peer.MinSharedBytes {
 		d.shared.Store(f.network.StartDownload(d.ctx, w.Workspace, d.key.GetRootGeneration()))
 	}
+	d.startLocalCopies()
 	shared := d.shared.Load()
 	peers := shared.ListSources(d.ctx)
 	d.mutex.Lock()

@@ -16,3 +16,10 @@ func (f *Fetcher) SetDraining(ctx context.Context, isDraining bool) {
 		f.network.SetDraining(ctx, isDraining)
 	}
 }
+
+// SetDiskHung is peer.Network.SetDiskHung.
+func (f *Fetcher) SetDiskHung(isHung bool) {
+	if f.network != nil {
+		f.network.SetDiskHung(isHung)
+	}
+}

@@ -5,6 +5,7 @@ package fetch
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,7 +29,6 @@ import (
 type Storage interface {
 	VisitManifest(ctx context.Context, request *pb.ReadManifestRequest, visit func(*pb.ManifestPage)) error
 	ReadTree(ctx context.Context, request storageclient.TreeRequest) (tree manifest.Tree, receivedBytes int64, err error)
-	GetMembership() *pb.Membership
 }
 
 // ChunkReader delivers verified chunks from storage. *packclient.Client implements it.
@@ -38,6 +38,7 @@ type ChunkReader interface {
 		refs []chunk.Ref, deliver packclient.DeliverFrameFunc) ([]packclient.Location, error)
 	ReadLocated(ctx context.Context, refs []chunk.Ref, locations []packclient.Location, firstHolder uint64, deliver packclient.DeliverFrameFunc) error
 	WarmConnections(ctx context.Context)
+	ReachesEveryPack(ctx context.Context) bool
 }
 
 // Config configures a Fetcher.
@@ -47,6 +48,8 @@ type Config struct {
 	SizeLimit int64
 	// Identity is nil for a Fetcher that uses neither trackers nor peers.
 	Identity *identity.Identity
+	// TrackerClient is that of peer.Config.
+	TrackerClient *http.Client
 	// AdvertiseAddress is where peers reach Handler. If it is empty, peer sharing is off.
 	AdvertiseAddress string
 	// UploadRateLimit caps the bytes per second sent to peers, which leaves the link to runs.
@@ -59,12 +62,17 @@ type Config struct {
 	// DisableReadHints neither reports nor uses which chunks runs wait for. It saves their requests, and is off because
 	// runs of a workspace tend to read the same files; set it where they do not. See journal/fetch-scheduler.md.
 	DisableReadHints bool
+	// Sharing is ShareNamespace by default. ShareAll saves more bytes, and lets a run time whether another tenant has a file;
+	// set it where all runs trust each other. See journal/cache-sharing.md.
+	Sharing Sharing
 	// PeerTimeout is peer.Config.Timeout.
 	PeerTimeout time.Duration
 	// peerStallTimeout is peer.Config.StallTimeout. Tests shorten it alone, because a short PeerTimeout also requires a minimum throughput.
 	peerStallTimeout time.Duration
-	Storage          Storage
-	Packs            ChunkReader
+	// ListCells is peer.Config.ListCells.
+	ListCells func() []packclient.Cluster
+	// FindStorage returns the clients of the cell that stores a workspace.
+	FindStorage func(id.Workspace) (Storage, ChunkReader, error)
 	// Devices shows incomplete segments to the kernel, and Inherited is what it had kept. Without it, no on-demand view can be mounted.
 	Devices   *device.Client
 	Inherited []device.Inherited
@@ -83,8 +91,9 @@ type Fetcher struct {
 	// completions is a set of *completion. segmentOwners maps each segment that has a virtual file to its workspace's ID.
 	completions, segmentOwners sync.Map
 	// rootIDs maps the forks that were used last to their roots.
-	rootIDs    *lru.Cache[id.Workspace, id.Workspace]
-	inheritors []*workspace
+	rootIDs      *lru.Cache[id.Workspace, id.Workspace]
+	localSources *lru.Cache[id.Workspace, localSource]
+	inheritors   []*workspace
 
 	mutex      sync.Mutex
 	workspaces map[id.Workspace]*workspace
@@ -96,6 +105,8 @@ type Fetcher struct {
 type workspace struct {
 	*cache.Workspace
 	fetcher        *Fetcher
+	storage        Storage
+	packs          ChunkReader
 	referenceCount int // Guarded by the Fetcher's mutex.
 	// manifestSlot is a lock that a cancelled call can stop waiting for.
 	manifestSlot chan struct{}
@@ -115,8 +126,12 @@ func Open(config Config) (*Fetcher, error) {
 	if config.PeerTimeout != 0 && config.PeerTimeout < time.Second {
 		return nil, apierror.New(apierror.InvalidArgument, "peer timeout %v must be at least 1s, which is two heartbeats", config.PeerTimeout)
 	}
+	if !slices.Contains([]Sharing{"", ShareNone, ShareNamespace, ShareAll}, config.Sharing) {
+		return nil, apierror.New(apierror.InvalidArgument, "cache sharing is %q, expected %s, %s or %s", config.Sharing, ShareNone, ShareNamespace, ShareAll)
+	}
 	f := &Fetcher{config: config, workspaces: make(map[id.Workspace]*workspace), recovering: make(map[id.Mount]bool)}
 	f.rootIDs, _ = lru.New[id.Workspace, id.Workspace](maxKnownForks) // The size is positive.
+	f.localSources, _ = lru.New[id.Workspace, localSource](maxKnownSources)
 	cacheConfig := cache.Config{Directory: config.Directory, SizeLimit: config.SizeLimit}
 	if config.Devices != nil {
 		cacheConfig.Observer = segmentObserver{config.Devices, f}
@@ -132,9 +147,10 @@ func Open(config Config) (*Fetcher, error) {
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	if config.Identity != nil {
 		f.network = peer.NewNetwork(peer.Config{
-			Identity: config.Identity, Address: config.AdvertiseAddress, UploadRateLimit: config.UploadRateLimit, Timeout: config.PeerTimeout,
+			TrackerClient: config.TrackerClient,
+			Identity:      config.Identity, Address: config.AdvertiseAddress, UploadRateLimit: config.UploadRateLimit, Timeout: config.PeerTimeout,
 			StallTimeout: config.peerStallTimeout,
-			WaitForQuiet: f.scheduler.waitForQuiet, Cache: opened, Cluster: config.Storage,
+			WaitForQuiet: f.scheduler.waitForQuiet, Cache: opened, ListCells: config.ListCells,
 		})
 	}
 	if config.Devices != nil {
@@ -198,10 +214,11 @@ func (f *Fetcher) Locate(ctx context.Context, workspaceID, rootID id.Workspace) 
 // may be told more than once, and must not wait for a call into the Fetcher or a View.
 func (f *Fetcher) OnSegmentRetired(notify func(segmentPath string)) { f.cache.OnSegmentRetired(notify) }
 
-// SetAllocationGuard is cache.Cache.SetAllocationGuard.
-func (f *Fetcher) SetAllocationGuard(guard cache.AllocationGuard) { f.cache.SetAllocationGuard(guard) }
-
 func (f *Fetcher) acquire(workspaceID id.Workspace) (*workspace, error) {
+	storage, packs, err := f.config.FindStorage(workspaceID)
+	if err != nil {
+		return nil, err
+	}
 	cached, err := f.cache.Acquire(workspaceID)
 	if err != nil {
 		return nil, err
@@ -210,7 +227,7 @@ func (f *Fetcher) acquire(workspaceID id.Workspace) (*workspace, error) {
 	defer f.mutex.Unlock()
 	w := f.workspaces[workspaceID]
 	if w == nil {
-		w = &workspace{Workspace: cached, fetcher: f, manifestSlot: make(chan struct{}, 1)}
+		w = &workspace{Workspace: cached, fetcher: f, storage: storage, packs: packs, manifestSlot: make(chan struct{}, 1)}
 		f.workspaces[workspaceID] = w
 	}
 	w.referenceCount++
@@ -250,24 +267,31 @@ func (f *Fetcher) GetCachedGeneration(workspaceID id.Workspace) manifest.Generat
 	return 0
 }
 
-// AddChunk caches a chunk that this executor commits, so that its next mount need not
-// fetch it. It verifies data. A failure only loses that gain.
-func (f *Fetcher) AddChunk(workspaceID id.Workspace, hash chunk.Hash, data []byte) error {
+// AddChunks caches chunks that this executor commits, so that its next mount need not
+// fetch them. It verifies their data. A failure only loses that gain.
+func (f *Fetcher) AddChunks(workspaceID id.Workspace, chunks ...chunk.Content) error {
 	w, err := f.cache.Acquire(f.newKnownRequest(workspaceID).getCacheID())
 	if err != nil {
 		return err
 	}
 	defer w.Release()
-	if w.HasChunk(hash) {
+	var missing []chunk.Content
+	for _, content := range chunks {
+		if w.HasChunk(content.Hash) {
+			continue
+		}
+		if len(content.Data) == 0 || len(content.Data) > chunk.MaxSize {
+			return apierror.New(apierror.InvalidArgument, "chunk %s has %d bytes, expected 1 to %d", content.Hash, len(content.Data), chunk.MaxSize)
+		}
+		if err := chunk.Verify(content.Hash, content.Data); err != nil {
+			return err
+		}
+		missing = append(missing, content)
+	}
+	if len(missing) == 0 {
 		return nil
 	}
-	if len(data) == 0 || len(data) > chunk.MaxSize {
-		return apierror.New(apierror.InvalidArgument, "chunk %s has %d bytes, expected 1 to %d", hash, len(data), chunk.MaxSize)
-	}
-	if err := chunk.Verify(hash, data); err != nil {
-		return err
-	}
-	return putChunks(w, chunk.Content{Hash: hash, Data: data})
+	return putChunks(w, missing...)
 }
 
 // putChunks caches verified chunks.

@@ -50,7 +50,7 @@ func (f *Fetcher) newKnownRequest(workspaceID id.Workspace) *Request {
 // readFromMembers reads refs from storage. Forks share segments and downloads, so refs may have chunks that from lacks,
 // or it may have been erased. Each of those is then read in a workspace whose pinned manifest has it.
 func (w *workspace) readFromMembers(ctx context.Context, from origin, refs []chunk.Ref, deliver packclient.DeliverFrameFunc) error {
-	packs := w.fetcher.config.Packs
+	packs := w.packs
 	err := packs.ReadFrames(ctx, from.workspaceID, from.minIndex, refs, deliver)
 	if !apierror.HasCode(err, apierror.NotFound) {
 		return err

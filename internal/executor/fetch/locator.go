@@ -93,7 +93,7 @@ func (d *download) locateRange(start, end int) {
 	var locations []packclient.Location
 	if len(refs) > 0 { // After an error each read asks for itself, and reports the cause.
 		deliver := countDelivered(&d.workspace.usage.storageBytes, d.deliver)
-		locations, _ = d.workspace.fetcher.config.Packs.LocateChunks(d.ctx, d.origin.workspaceID, d.origin.minIndex, refs, deliver)
+		locations, _ = d.workspace.packs.LocateChunks(d.ctx, d.origin.workspaceID, d.origin.minIndex, refs, deliver)
 	}
 	defer d.wake()
 	d.mutex.Lock()
@@ -123,7 +123,7 @@ func (d *download) readFromStorage(
 func (w *workspace) readLocated(
 	ctx context.Context, from origin, refs []chunk.Ref, locations []packclient.Location, nodeID uint64, deliver packclient.DeliverFrameFunc, onMoved func(),
 ) error {
-	packs, deliver := w.fetcher.config.Packs, countDelivered(&w.usage.storageBytes, deliver)
+	packs, deliver := w.packs, countDelivered(&w.usage.storageBytes, deliver)
 	if slices.ContainsFunc(locations, packclient.Location.IsKnown) {
 		if err := packs.ReadLocated(ctx, refs, locations, nodeID, deliver); ctx.Err() != nil {
 			return ctx.Err()

@@ -80,12 +80,17 @@ func (o *operation) resolveTree(ctx context.Context) (manifest.Tree, error) {
 	if err != nil {
 		return tree, err
 	}
-	if err := tree.Validate(nearest); err != nil && !o.request.AcceptsOrphans {
-		return manifest.Tree{}, apierror.New(apierror.BaseDamaged,
-			"generation %d is invalid: %s; nothing is lost: `snapws restore WORKSPACE %d` commits its content, with the missing directories, as the newest generation",
-			o.request.Generation, apierror.From(err).Message, o.request.Generation)
+	return tree, o.request.checkOrphans(tree.Validate(nearest))
+}
+
+// checkOrphans returns the error of the request for a manifest whose validation gave validationErr.
+func (r *Request) checkOrphans(validationErr error) error {
+	if validationErr == nil || r.AcceptsOrphans {
+		return nil
 	}
-	return tree, nil
+	return apierror.New(apierror.BaseDamaged,
+		"generation %d is invalid: %s; nothing is lost: `snapws restore WORKSPACE %d` commits its content, with the missing directories, as the newest generation",
+		r.Generation, apierror.From(validationErr).Message, r.Generation)
 }
 
 // loadTree returns the requested manifest from the cheapest source, and caches it.
@@ -145,7 +150,7 @@ func (o *operation) readWholeTree(ctx context.Context) (manifest.Tree, error) {
 	if devices := o.fetcher.config.Devices; devices != nil && request.OnDemand && request.TotalBytes >= cache.MinPlannedBytes {
 		o.fetcher.startTask(func() { _, _ = devices.Connect() }) // The server starts meanwhile. The mount's own call reports a failure.
 	}
-	tree, receivedBytes, err := o.fetcher.config.Storage.ReadTree(ctx, storageclient.TreeRequest{
+	tree, receivedBytes, err := o.storage.ReadTree(ctx, storageclient.TreeRequest{
 		WorkspaceID: request.WorkspaceID, Generation: request.Generation, MinIndex: request.MinIndex, EntryCount: request.EntryCount, DigestKey: request.DigestKey,
 	})
 	o.usage.manifestBytes.Add(receivedBytes)
@@ -171,7 +176,7 @@ func (o *operation) readFromStorage(ctx context.Context, baseKey cache.TreeKey, 
 	var mutex sync.Mutex
 	tree, isDone := base, false
 	var pageErr error
-	err := o.fetcher.config.Storage.VisitManifest(ctx, request, func(page *pb.ManifestPage) {
+	err := o.storage.VisitManifest(ctx, request, func(page *pb.ManifestPage) {
 		o.countPage(page)
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -13,24 +14,31 @@ import (
 	"github.com/quillfern/snapws/internal/executor/device"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/internal/platform/retry"
 )
 
-const maxRetryDelay = 2 * time.Second
+const (
+	maxRetryDelay = 2 * time.Second
+	// maxNeighborBatchLength bounds the chunks of one miss that no read waits for.
+	maxNeighborBatchLength = 4096
+)
 
 // attachOnDemand plans the view's missing chunks. It fetches them only if they are too few for a plan, which takes as long as finding their source.
+// A chunk that storage has lost is planned in any case, so that it fails its readers and not the view, whatever else is cached.
 func (o *operation) attachOnDemand(ctx context.Context, view *View) error {
 	if err := o.retireFailedSegments(view); err != nil {
 		return err
 	}
 	awaitedBytes, _ := o.SummarizeAwaited()
 	view.awaitedBytes.Store(awaitedBytes)
+	minPlannedBytes := cache.MinPlannedBytes
 	for range maxRoundCount {
 		if view.Attach() {
 			view.isComplete.Store(true)
 			return nil
 		}
-		few, unplannedBytes, err := o.PlanTree(view.Tree())
+		few, unplannedBytes, err := o.PlanTree(view.Tree(), minPlannedBytes)
 		if apierror.HasCode(err, apierror.NoSpace) && o.Reclaim() {
 			continue
 		} else if err != nil {
@@ -41,14 +49,35 @@ func (o *operation) attachOnDemand(ctx context.Context, view *View) error {
 			if err == nil {
 				err = waitForDownloads(ctx, view.Key(), downloads, true)
 			}
-			if err != nil {
+			if apierror.HasCode(err, apierror.NotFound) && !o.isRecovery { // A recovery reports that its generation was collected.
+				minPlannedBytes = 1
+			} else if err != nil {
 				return err
 			}
 		} else if view.awaitedBytes.Add(unplannedBytes); view.AttachPlanned() {
-			return o.connectDevices(view)
+			if err := o.fetchNeighbors(ctx, view); err == nil {
+				return o.connectDevices(view)
+			} else if !apierror.HasCode(err, apierror.NotFound) {
+				return err
+			}
+			o.RetireSegments((*cache.Segment).IsIncomplete) // Storage has collected what they lack.
 		}
 	}
 	return newLostChunksError(view)
+}
+
+// fetchNeighbors leaves the view's segments lacking only chunks that a mount pins in storage. The kernel reads ahead across files,
+// so a chunk of another generation that storage collects would fail the view's reads. A recovered mount keeps the segments that it has.
+func (o *operation) fetchNeighbors(ctx context.Context, view *View) error {
+	if o.isRecovery {
+		return nil
+	}
+	for batch := range slices.Chunk(view.ListUnpinnedNeighbors(), maxNeighborBatchLength) {
+		if err := o.fetchChunks(ctx, batch, false); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // retireFailedSegments keeps a new mount apart from those whose reads have failed.
@@ -114,6 +143,7 @@ func (v *View) HandOverMount(descriptor int) {
 }
 
 // CheckReachable fails unless the view is complete, or a source delivers some of what it lacks (P5).
+// A detachable view needs a source for all of it: enough storage nodes answer, or else the call waits for the download.
 func (v *View) CheckReachable(ctx context.Context) error {
 	if v.IsComplete() {
 		return nil
@@ -122,10 +152,28 @@ func (v *View) CheckReachable(ctx context.Context) error {
 	if awaitedBytes == 0 {
 		return nil
 	}
-	if err := v.workspace.fetchChunks(ctx, []chunk.Ref{smallest}, false); err != nil && !apierror.HasCode(err, apierror.NotFound) {
+	reachesEveryPack := make(chan bool, 1)
+	go func() {
+		reachesEveryPack <- !v.request.IsDetachable || v.workspace.packs.ReachesEveryPack(ctx)
+	}()
+	err := v.workspace.fetchChunks(ctx, []chunk.Ref{smallest}, false)
+	if err != nil && !apierror.HasCode(err, apierror.NotFound) {
 		return apierror.New(apierror.Unavailable, "no source of the content that generation %d lacks is reachable: %w", v.Generation(), err)
 	}
+	if !<-reachesEveryPack {
+		return v.waitForContent(ctx)
+	}
 	return nil
+}
+
+// waitForContent fails as the opening of a complete view would.
+func (v *View) waitForContent(ctx context.Context) error {
+	o := &operation{workspace: v.workspace, request: v.request, needsChunks: true}
+	o.request.OnDemand = false
+	o.retain()
+	own := &View{Pin: o.Pin(id.Mount{}, v.Key(), v.Tree()), workspace: o.workspace}
+	defer own.Release()
+	return o.completeView(ctx, own)
 }
 
 // A completion downloads what a view lacks. It outlasts the view, so that the workspace's next mount is warm.
@@ -137,6 +185,8 @@ type completion struct {
 
 func (o *operation) startCompletion(view *View) {
 	f := o.fetcher
+	view.request = o.request
+	view.request.CatchUp = nil // The view would keep it in memory.
 	ctx, cancel := context.WithCancel(f.ctx)
 	c := &completion{view: view, cancel: cancel, done: make(chan struct{})}
 	f.completions.Store(c, nil)
@@ -148,7 +198,11 @@ func (o *operation) startCompletion(view *View) {
 		defer cancel()
 		defer own.Release()
 		err := retryTransient(ctx, func() error {
+			if err := failpoint.Inject(ctx, "fetch.before-completion"); err != nil {
+				return retry.MarkPermanent(err)
+			}
 			err := o.completeView(ctx, own)
+			failpoint.Reach("fetch.after-completion")
 			if view.isReleased.Load() {
 				return retry.MarkPermanent(err)
 			}

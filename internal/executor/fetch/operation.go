@@ -10,4 +10,5 @@ type operation struct {
 	request Request
 	// needsChunks is false if only the manifest is needed.
 	needsChunks bool
+	isRecovery  bool
 }

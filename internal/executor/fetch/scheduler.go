@@ -127,7 +127,7 @@ type schedule struct {
 	queue        []*batch
 	isSorted     bool
 	requests     map[*request]struct{}
-	// missCount is the number of misses in progress that have claims.
+	// missCount is the number of misses and local copies in progress that have claims.
 	missCount int
 	startTime time.Time // Of the latest request, or zero until the sources are known.
 	failure   error

@@ -114,7 +114,7 @@ func TestScanFetchesEachChunkOnceInFewRequests(t *testing.T) {
 
 func TestReadHintsReachAnExecutorThatNeverHeldTheWorkspace(t *testing.T) {
 	s := newSwarm(t)
-	const fileCount = 2 * cache.MinPlannedBytes / 10_000
+	fileCount := 2 * int(cache.MinPlannedBytes) / 10_000
 	request := s.storage.commit(0, fileCount, 10_000)
 	request.OnDemand = true
 	// Storage sends one file, which no batch begins with. So only a request for just that file gets it.

@@ -24,6 +24,7 @@ import (
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/tracker"
 	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/test/integration"
 )
 
 // swarm is a set of Fetchers and trackers that talk over loopback TLS, around a fakeStorage.
@@ -229,6 +230,7 @@ func TestChainSurvivesDeadPeers(t *testing.T) {
 }
 
 func TestOnlyTheStalledPeerIsLeft(t *testing.T) {
+	integration.RequireTag(t)
 	s := newSwarm(t)
 	s.stallTimeout = 8 * time.Second
 	executors, group, g := s.startChain(s.storage.commit(0, 32, 200_000), 5)
@@ -245,6 +247,7 @@ func TestOnlyTheStalledPeerIsLeft(t *testing.T) {
 }
 
 func TestOnlySourceGetsANewConnectionAfterAStall(t *testing.T) {
+	integration.RequireTag(t)
 	s := newSwarm(t)
 	request := s.storage.commit(0, 32, 200_000)
 	holder := s.addHolder(request, Config{})
@@ -300,6 +303,7 @@ func TestBadHolderCostsTimeOnly(t *testing.T) {
 }
 
 func TestMountsAndLocateSurviveTheTrackers(t *testing.T) {
+	integration.RequireTag(t)
 	s := newSwarm(t)
 	old := s.addHolder(s.storage.commit(0, 20, 100_000), Config{})
 	request := s.storage.commit(0, 1, 100)

@@ -159,6 +159,8 @@ func (s *fakeStorage) ReadLocated(context.Context, []chunk.Ref, []packclient.Loc
 	return nil
 }
 
+func (s *fakeStorage) ReachesEveryPack(context.Context) bool { return true }
+
 func (s *fakeStorage) WarmConnections(context.Context) {}
 
 // gate blocks callers until it is opened.
@@ -184,8 +186,11 @@ func (g *gate) wait(ctx context.Context, _ chunk.Ref) error {
 	}
 }
 
+func (s *fakeStorage) findStorage(id.Workspace) (Storage, ChunkReader, error) { return s, s, nil }
+
 func openFetcher(t testing.TB, storage *fakeStorage, config Config) *Fetcher {
-	if config.Storage, config.Packs = storage, storage; config.Directory == "" {
+	config.ListCells = func() []packclient.Cluster { return []packclient.Cluster{storage} }
+	if config.FindStorage = storage.findStorage; config.Directory == "" {
 		config.Directory = t.TempDir()
 	}
 	f, err := Open(config)

@@ -23,6 +23,8 @@ const maxRoundCount = 16
 // Request names one generation.
 type Request struct {
 	WorkspaceID id.Workspace
+	// Name only selects the workspaces to share chunks with.
+	Name string
 	// RootID is the most distant ancestor of a fork, and otherwise zero.
 	RootID     id.Workspace
 	Generation manifest.Generation
@@ -42,6 +44,8 @@ type Request struct {
 	CatchUpFrom manifest.Generation
 	// OnDemand returns the view once the manifest is local, and fetches its chunks in the background and when they are read.
 	OnDemand bool
+	// IsDetachable makes View.CheckReachable require a source for all that the view lacks.
+	IsDetachable bool
 	// OnComplete, if set, is lent a complete view of the newest cached generation when such a download has ended.
 	OnComplete func(*View)
 	// OnColdTree, if set, gets the manifest while its chunks are planned, unless the cache has a complete generation. OpenView waits for it.
@@ -58,7 +62,9 @@ type View struct {
 	*cache.Pin
 	workspace *workspace
 	// session is the device server that shows the incomplete segments, or nil.
-	session      *device.Session
+	session *device.Session
+	// request is set if the view began incomplete.
+	request      Request
 	isComplete   atomic.Bool
 	awaitedBytes atomic.Int64
 	isReleased   atomic.Bool
@@ -79,8 +85,9 @@ func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool
 	if w.raiseMinIndex(request.MinIndex); w.GetCompleteGeneration() == 0 && request.OnDemand {
 		defer f.scheduler.beginForeground()()
 	}
+	f.recordLocalSource(request)
 	request.AcceptsOrphans = request.AcceptsOrphans || isRecovery
-	o := &operation{workspace: w, request: request, needsChunks: true}
+	o := &operation{workspace: w, request: request, needsChunks: true, isRecovery: isRecovery}
 	usage := viewUsage{start: w.usage.readSince(Usage{})}
 	defer progress.From(ctx).Enter(progress.PhaseMount)
 	w.CheckSegments()

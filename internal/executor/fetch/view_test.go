@@ -184,8 +184,8 @@ func TestAddedChunkIsNotFetched(t *testing.T) {
 	storage := newStorage()
 	f, request := openFetcher(t, storage, Config{}), storage.commit(0, 1, 100)
 	hash := storage.trees[1].Get(getFileName(0)).Chunks[0]
-	require.ErrorIs(t, f.AddChunk(storage.workspaceID, hash, []byte("other content")), chunk.ErrCorrupt)
-	require.NoError(t, f.AddChunk(storage.workspaceID, hash, storage.getChunk(hash)))
+	require.ErrorIs(t, f.AddChunks(storage.workspaceID, chunk.Content{Hash: hash, Data: []byte("other content")}), chunk.ErrCorrupt)
+	require.NoError(t, f.AddChunks(storage.workspaceID, chunk.Content{Hash: hash, Data: storage.getChunk(hash)}))
 	require.NoError(t, mountOnce(t.Context(), f, storage, request))
 	require.Zero(t, storage.sentBytes.Load())
 }
@@ -276,7 +276,7 @@ func BenchmarkOpenView(b *testing.B) {
 			require.NoError(b, err)
 			view.Release()
 		}
-		config := Config{Directory: b.TempDir(), Storage: storage, Packs: storage}
+		config := Config{Directory: b.TempDir(), FindStorage: storage.findStorage}
 		reopen := func(b *testing.B) {
 			f, err := Open(config)
 			require.NoError(b, err)

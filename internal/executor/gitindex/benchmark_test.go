@@ -22,7 +22,7 @@ func BenchmarkConvertToShown(b *testing.B) {
 		file := manifest.Entry{Path: path, Kind: manifest.File, Size: int64(len(path)), Chunks: chunk.Split([]byte(path))}
 		record := append(bigEndian.AppendUint16(make([]byte, statSize+sha1.Size), uint16(len(path))), path...)
 		record = append(record, make([]byte, 8-len(record)%8)...)
-		entry{record: record, objectID: record[statSize:][:sha1.Size]}.setContentID(computeContentID(file), getSize(file))
+		entry{record: record, objectID: record[statSize:][:sha1.Size]}.setFingerprint(fingerprint{content: computeContentID(file)}, getSize(file))
 		data, files = append(data, record...), append(files, file)
 	}
 	checksum := sha1.Sum(data)

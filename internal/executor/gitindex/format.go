@@ -3,15 +3,16 @@
 // Git takes a file for unchanged if its stat data equals that in the index, and otherwise reads it. Stat data belongs to one mount, so:
 //
 //   - ConvertToStored replaces an entry's stat data by a fingerprint: proof that one content, named by its chunk hashes, has the entry's object ID.
-//   - ConvertToShown gives an entry a mount's stat data if the file has that content, and otherwise data that matches no file.
+//   - ConvertToShown gives an entry a mount's stat data if its fingerprint holds for the file, and otherwise data that matches no file.
 //
-// A fingerprint covers the object ID and the content, so it stays true wherever the index is copied. Stat data is only ever shown for
-// the inode that has the proved content. A wrong guess of the work tree, or a missing fingerprint, therefore costs only reads.
+// A fingerprint covers everything that its proof depends on, so it stays true wherever the index is copied. Stat data is only ever shown for
+// the inode that has the proved content. A missing fingerprint therefore costs only reads.
 // Git accepts both forms. See journal/git-index.md.
 package gitindex
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha1"
 	"crypto/sha256"
 	"encoding/binary"
@@ -47,6 +48,9 @@ var bigEndian = binary.BigEndian
 // mountExtensions describe one file system, or offsets that change when those are dropped.
 var mountExtensions = []string{"UNTR", "FSMN", "EOIE", "IEOT"}
 
+// contentExtensions hold in any directory, and whatever the entries' stat data and offsets.
+var contentExtensions = []string{"TREE", "REUC", "sdir"}
+
 // index is a parsed file. Its entries and extensions alias data.
 type index struct {
 	data       []byte
@@ -60,6 +64,8 @@ type index struct {
 // entry is one path of an index. record is its encoded form, and objectID is part of that.
 type entry struct {
 	record, objectID, name []byte
+	// flags has the extended flags in its upper half, and no name length.
+	flags uint32
 	// hasContent is false for an unmerged or announced path, whose object ID says nothing about the file.
 	hasContent bool
 }
@@ -119,7 +125,9 @@ func parseEntry(data []byte, version uint32, hashSize int, previousName []byte) 
 	}
 	flags := bigEndian.Uint16(data[size-2:])
 	e.objectID, e.hasContent = data[statSize:statSize+hashSize], flags&stageMask == 0
+	e.flags = uint32(flags &^ nameLengthMask)
 	if flags&extendedFlag != 0 {
+		e.flags |= uint32(bigEndian.Uint16(data[size:])) << 16
 		e.hasContent = e.hasContent && bigEndian.Uint16(data[size:])&intentToAddFlag == 0
 		size += 2
 	}
@@ -148,6 +156,19 @@ func parseEntry(data []byte, version uint32, hashSize int, previousName []byte) 
 	return e, true
 }
 
+func (x *index) hasName(name string) bool {
+	_, found := slices.BinarySearchFunc(x.entries, []byte(name), func(e entry, name []byte) int { return bytes.Compare(e.name, name) })
+	return found
+}
+
+// hasSubtree reports whether the index has name or a path below it, or may have one in a directory of a sparse index.
+func (x *index) hasSubtree(name string) bool {
+	prefix := []byte(name + "/")
+	position, _ := slices.BinarySearchFunc(x.entries, prefix, func(e entry, name []byte) int { return bytes.Compare(e.name, name) })
+	isInSparseDirectory := position > 0 && x.entries[position-1].getField(modeOffset) == ModeTree && bytes.HasPrefix(prefix, x.entries[position-1].name)
+	return isInSparseDirectory || position < len(x.entries) && bytes.HasPrefix(x.entries[position].name, prefix) || x.hasName(name)
+}
+
 func (x *index) newHash() hash.Hash {
 	if x.hashSize == sha256.Size {
 		return sha256.New()
@@ -168,23 +189,15 @@ func (x *index) computeChecksum() []byte {
 	return checksum.Sum(nil)
 }
 
-// HasValidChecksum reports whether data is an index that ends with the checksum of its content.
-func HasValidChecksum(data []byte) bool {
-	x := parseIndex(data)
-	return x != nil && bytes.Equal(x.getChecksum(), x.computeChecksum())
-}
-
 func (x *index) updateChecksum() {
 	if x.hasChecksum() {
 		copy(x.getChecksum(), x.computeChecksum())
 	}
 }
 
-// isConvertible is false for a split index, whose entries are in another file, and for any other mandatory extension but that of a sparse index.
+// isConvertible is false for an index with an extension outside the supported lists, such as the link of a split index.
 func (x *index) isConvertible() bool {
-	return x != nil && !slices.ContainsFunc(x.extensions, func(extension []byte) bool {
-		return (extension[0] < 'A' || extension[0] > 'Z') && string(extension[:4]) != "sdir"
-	})
+	return x != nil && len(x.listExtensionsExcept(slices.Concat(contentExtensions, mountExtensions)...)) == 0
 }
 
 // listExtensionsExcept returns the extensions that have none of the signatures.
@@ -193,13 +206,15 @@ func (x *index) listExtensionsExcept(signatures ...string) [][]byte {
 }
 
 // HasSameEntries reports whether two index files differ at most in cached data. It returns false for a file that it cannot parse.
-func HasSameEntries(firstData, secondData []byte) bool {
-	first, second := parseIndex(firstData), parseIndex(secondData)
-	if first == nil || second == nil || !bytes.Equal(firstData[:headerSize], secondData[:headerSize]) {
-		return false
+func HasSameEntries(firstData, secondData []byte, readShared SharedIndexReader) (bool, error) {
+	first, firstErr := parseWholeIndex(firstData, readShared)
+	second, secondErr := parseWholeIndex(secondData, readShared)
+	// Git chooses between versions 2 and 3 by the entries' flags.
+	if first == nil || second == nil || (bigEndian.Uint32(firstData[4:]) == 4) != (bigEndian.Uint32(secondData[4:]) == 4) {
+		return false, cmp.Or(firstErr, secondErr)
 	}
-	cacheExtensions := append([]string{"TREE"}, mountExtensions...)
+	cacheExtensions := append([]string{"TREE", linkExtension}, mountExtensions...)
 	return slices.EqualFunc(first.entries, second.entries, func(a, b entry) bool {
-		return a.getField(modeOffset) == b.getField(modeOffset) && bytes.Equal(a.record[statSize:], b.record[statSize:])
-	}) && slices.EqualFunc(first.listExtensionsExcept(cacheExtensions...), second.listExtensionsExcept(cacheExtensions...), bytes.Equal)
+		return a.getField(modeOffset) == b.getField(modeOffset) && a.flags == b.flags && bytes.Equal(a.objectID, b.objectID) && bytes.Equal(a.name, b.name)
+	}) && slices.EqualFunc(first.listExtensionsExcept(cacheExtensions...), second.listExtensionsExcept(cacheExtensions...), bytes.Equal), nil
 }

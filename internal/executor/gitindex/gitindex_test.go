@@ -14,6 +14,12 @@ import (
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
+func hasSameEntries(t *testing.T, first, second []byte) bool {
+	isSame, err := HasSameEntries(first, second, func(string) ([]byte, error) { return nil, nil })
+	require.NoError(t, err)
+	return isSame
+}
+
 func TestGitIndexIgnoresOnlyCachedData(t *testing.T) {
 	if _, err := exec.LookPath("git"); err != nil {
 		t.Skip("git is not installed")
@@ -37,9 +43,9 @@ func TestGitIndexIgnoresOnlyCachedData(t *testing.T) {
 			require.NoError(t, os.Chtimes(filepath.Join(directory, "ab"), time.Time{}, time.Unix(int64(1000+step), 0)))
 			refreshed := runGit("status")
 			require.NotEqual(t, previous, refreshed)
-			require.True(t, HasSameEntries(previous, refreshed), "%v before %v", format, change)
+			require.True(t, hasSameEntries(t, previous, refreshed), "%v before %v", format, change)
 			previous = runGit(change...)
-			require.False(t, HasSameEntries(previous, refreshed), "%v after %v", format, change)
+			require.False(t, hasSameEntries(t, previous, refreshed), "%v after %v", format, change)
 		}
 	}
 }
@@ -62,7 +68,7 @@ func FuzzConversions(f *testing.F) {
 		require.NoError(t, err)
 		require.Len(t, shown.Data, len(data))
 		for _, converted := range [][]byte{stored, shown.Data} {
-			require.True(t, string(converted) == string(data) || HasSameEntries(data, converted))
+			require.True(t, string(converted) == string(data) || hasSameEntries(t, data, converted))
 		}
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
-// An index may lack the fingerprint of a few clean files, such as one that was staged, edited, saved and then restored.
+// An index may lack the fingerprint of a few clean files, such as one that was touched, or staged, edited, saved and then restored.
 // Up to these bounds they are hashed when it is shown.
 const (
 	maxHashedFiles = 16
@@ -45,18 +45,18 @@ func (s Source) ConvertToShown(ctx context.Context, indexFile manifest.Entry, ge
 	}
 	keys := make([]uint64, 0, 2*len(c.entries))
 	for position, e := range c.entries {
-		file, content := c.files[position], e.getContentID()
+		file, proof := c.files[position], e.getFingerprint()
 		if !file.Exists() {
 			file.Path = c.prefix + string(e.name)
 		}
 		key := pathKey(maphash.String(pathSeed, file.Path))
-		if content == (contentID{}) {
+		if proof == (fingerprint{}) {
 			keys = append(keys, key.addSize(e.getField(sizeOffset)))
 		} else {
-			keys = append(keys, key.addContent(content))
+			keys = append(keys, key.addContent(proof.content))
 		}
 		stat, isClean := Stat{}, false
-		if file.Exists() && content == computeContentID(file) {
+		if c.isProvedClean(position, proof) {
 			stat, isClean = getStat(file)
 		}
 		if e.clearStat(); isClean {
@@ -75,7 +75,11 @@ func (s Source) ConvertToShown(ctx context.Context, indexFile manifest.Entry, ge
 func (c *checkout) listFewUnproved() (positions []int) {
 	var byteCount int64
 	for position, e := range c.entries {
-		if file := c.files[position]; e.mayMatch(file) && e.getContentID() == (contentID{}) {
+		file, proof := c.files[position], e.getFingerprint()
+		if !e.mayMatch(file) || c.attributes[position].mayConvert || c.isProvedClean(position, proof) {
+			continue
+		}
+		if proof == (fingerprint{}) || proof.content == computeContentID(file) {
 			if positions, byteCount = append(positions, position), byteCount+file.Size; len(positions) > maxHashedFiles || byteCount > maxHashedBytes {
 				return nil
 			}
@@ -127,7 +131,9 @@ func (k pathKey) addSizeAndTime(file manifest.Entry) uint64 {
 
 // Contains reports whether the index is outdated once file has a new inode. Otherwise Git rightly takes the file for modified or untracked.
 func (d Dependencies) Contains(file manifest.Entry) bool {
-	if d.getKeys == nil || !file.Exists() || file.Kind == manifest.Directory {
+	if d.getKeys != nil && isAttributesFile(file.Path) {
+		return true
+	} else if d.getKeys == nil || !file.Exists() || file.Kind == manifest.Directory {
 		return false
 	}
 	k := pathKey(maphash.String(pathSeed, file.Path))

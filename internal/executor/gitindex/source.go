@@ -2,11 +2,8 @@ package gitindex
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	"fmt"
 	"path"
-	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -15,6 +12,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/lazyregexp"
 )
 
 const (
@@ -22,8 +20,6 @@ const (
 	MaxIndexBytes = 64 << 20
 	// maxNameBytes bounds the names of a version 4 index, which compresses them.
 	maxNameBytes = 256 << 20
-
-	fingerprintSize = 16
 )
 
 // IsIndex reports whether entry is the index of a repository, submodule or linked work tree of tree.
@@ -58,7 +54,7 @@ func (s Source) ReadFile(ctx context.Context, file manifest.Entry) ([]byte, erro
 	return content, group.Wait()
 }
 
-var workTreeSetting = regexp.MustCompile(`(?mi)^\s*worktree\s*=\s*"?(.*?)"?\s*$`)
+var workTreeSetting = lazyregexp.New(`(?mi)^\s*worktree\s*=\s*"?(.*?)"?\s*$`)
 
 // findWorkTree returns the directory that the names of an index are relative to, if it is in the tree.
 func (s Source) findWorkTree(ctx context.Context, indexPath string) (directory string, found bool, _ error) {
@@ -77,7 +73,7 @@ func (s Source) findWorkTree(ctx context.Context, indexPath string) (directory s
 		}
 		if name == "gitdir" {
 			directory = path.Dir(strings.TrimSpace(string(content)))
-		} else if match := workTreeSetting.FindSubmatch(content); match != nil {
+		} else if match := workTreeSetting.Get().FindSubmatch(content); match != nil {
 			directory = path.Clean(string(match[1]))
 		} else {
 			continue
@@ -86,14 +82,23 @@ func (s Source) findWorkTree(ctx context.Context, indexPath string) (directory s
 			directory = path.Join(gitDirectory, directory)
 			return strings.TrimPrefix(path.Clean("/"+directory), "/"), true, nil
 		}
-		// An absolute path begins with that of some mount, so take its longest suffix that is a work tree.
-		for hasMore := true; hasMore; {
-			if _, directory, hasMore = strings.Cut(directory, "/"); s.Tree.Get(manifest.JoinPath(directory, ".git")).Kind == manifest.File {
-				return directory, true, nil
-			}
+		if link := s.findLongestSuffix(path.Join(directory, ".git")); link.Exists() {
+			directory, _ = manifest.SplitPath(link.Path)
+			return directory, true, nil
 		}
 	}
 	return "", false, nil
+}
+
+// findLongestSuffix returns the file of the tree whose path is the longest suffix of absolutePath, which begins with the path of some mount.
+func (s Source) findLongestSuffix(absolutePath string) manifest.Entry {
+	for suffix, hasMore := absolutePath, true; hasMore; {
+		_, suffix, hasMore = strings.Cut(suffix, "/")
+		if file := s.Tree.Get(suffix); file.Kind == manifest.File {
+			return file
+		}
+	}
+	return manifest.Entry{}
 }
 
 // A checkout is an index with the files of its work tree.
@@ -104,6 +109,8 @@ type checkout struct {
 	prefix string
 	// files has the file or symbolic link of each entry that has content, or else an Absent entry.
 	files []manifest.Entry
+	// attributes has those of each of files.
+	attributes []attributes
 }
 
 // openCheckout returns nil for an index that must be left as it is. The result aliases data.
@@ -130,46 +137,14 @@ func (s Source) openCheckout(ctx context.Context, indexPath string, data []byte)
 			c.files[position] = file
 		}
 	}
+	if err := c.readAttributes(ctx, path.Dir(indexPath)); err != nil {
+		return nil, err
+	}
 	return c, nil
 }
 
 // getSize returns the size that stat reports, truncated as in an index.
 func getSize(file manifest.Entry) uint32 { return uint32(file.Size + int64(len(file.Target))) }
-
-// A contentID identifies the bytes of a file or symbolic link. The zero value stands for an unknown content.
-type contentID [fingerprintSize]byte
-
-func computeContentID(file manifest.Entry) contentID {
-	if len(file.Chunks) == 1 {
-		return contentID(file.Chunks[0][:])
-	}
-	input := append([]byte{byte(file.Kind)}, file.Target...)
-	for _, hash := range file.Chunks {
-		input = append(input, hash[:]...)
-	}
-	sum := sha256.Sum256(input)
-	return contentID(sum[:])
-}
-
-// getContentID decodes a fingerprint: the exclusive or of a contentID and the object ID, in the fields of the device, inode, user and group.
-// Its times are zero, so Git never takes it for a file's stat data.
-func (e entry) getContentID() (content contentID) {
-	fingerprint := contentID{}
-	copy(fingerprint[copy(fingerprint[:], e.record[deviceOffset:modeOffset]):], e.record[uidOffset:sizeOffset])
-	if fingerprint != (contentID{}) && contentID(e.record[changedOffset:deviceOffset]) == (contentID{}) {
-		subtle.XORBytes(content[:], fingerprint[:], e.objectID)
-	}
-	return content
-}
-
-func (e entry) setContentID(content contentID, size uint32) {
-	e.clearStat()
-	e.setField(sizeOffset, size)
-	if content != (contentID{}) {
-		subtle.XORBytes(content[:], content[:], e.objectID)
-		copy(e.record[uidOffset:sizeOffset], content[copy(e.record[deviceOffset:modeOffset], content[:]):])
-	}
-}
 
 // mayMatch is false if Git takes the file for changed by its size alone. An entry's size of zero means that it is unknown.
 func (e entry) mayMatch(file manifest.Entry) bool {
@@ -177,6 +152,7 @@ func (e entry) mayMatch(file manifest.Entry) bool {
 }
 
 // proveByHashing gives a fingerprint to each entry at positions whose file hashes to its object ID.
+// Git must have recorded the time of each of those files that it may convert.
 func (c *checkout) proveByHashing(ctx context.Context, positions []int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	workerCount := max(runtime.GOMAXPROCS(0), 8)
@@ -193,7 +169,11 @@ func (c *checkout) proveByHashing(ctx context.Context, positions []int) error {
 					blob.Write(buffer)
 				}
 				if slices.Equal(blob.Sum(nil), e.objectID) {
-					e.setContentID(computeContentID(file), getSize(file))
+					proof := fingerprint{content: computeContentID(file)}
+					if c.attributes[position].mayConvert {
+						proof = c.newRecordedFingerprint(position)
+					}
+					e.setFingerprint(proof, getSize(file))
 				}
 			}
 			return ctx.Err()

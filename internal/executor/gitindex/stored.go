@@ -28,24 +28,29 @@ func (s Source) ConvertToStored(ctx context.Context, indexFile manifest.Entry, s
 		for len(savedEntries) > 0 && bytes.Compare(savedEntries[0].name, e.name) < 0 {
 			savedEntries = savedEntries[1:]
 		}
-		content, size := e.getContentID(), e.getField(sizeOffset)
-		if len(savedEntries) > 0 && bytes.Equal(savedEntries[0].name, e.name) && bytes.Equal(savedEntries[0].objectID, e.objectID) {
-			if savedContent := savedEntries[0].getContentID(); content == (contentID{}) && (savedContent != contentID{} || size == 0) {
-				content, size = savedContent, savedEntries[0].getField(sizeOffset)
+		file, proof, size := c.files[position], e.getFingerprint(), e.getField(sizeOffset)
+		isSeenByGit := file.Exists() && size == getSize(file) && e.hasTime(modifiedOffset, file.ModifiedNanos)
+		// Only Git can tell whether a file that it converts is clean.
+		isProvable := isSeenByGit || !c.attributes[position].mayConvert
+		if isProvable && len(savedEntries) > 0 && bytes.Equal(savedEntries[0].name, e.name) && bytes.Equal(savedEntries[0].objectID, e.objectID) {
+			savedProof, savedSize := savedEntries[0].getFingerprint(), savedEntries[0].getField(sizeOffset)
+			// Git reports a file of another size than its entry's as modified, without reading it. A conversion can change the size of a clean file.
+			isSizeValid := savedSize == size || !file.Exists() || savedSize == getSize(file)
+			if isSizeValid && proof == (fingerprint{}) && (savedProof != fingerprint{} || size == 0) {
+				proof, size = savedProof, savedSize
 			}
 		}
-		if file := c.files[position]; file.Exists() && content != computeContentID(file) {
+		if isProvable && file.Exists() && !c.isProvedClean(position, proof) {
 			stat, isLocal := getStat(file.Path)
-			isSeenByGit := e.getField(sizeOffset) == getSize(file) && e.hasTime(modifiedOffset, file.ModifiedNanos)
 			switch {
-			case isLocal && isSeenByGit && e.isProvedBy(stat, indexFile.ModifiedNanos):
-				content, size = computeContentID(file), getSize(file)
+			case isSeenByGit && (proof.content == computeContentID(file) || isLocal && e.isProvedBy(stat, indexFile.ModifiedNanos)):
+				proof, size = c.newRecordedFingerprint(position), getSize(file)
 			// A file of a lower layer may have to be fetched, unless Git has read it.
 			case isLocal && e.mayMatch(file), isSeenByGit:
 				unproved = append(unproved, position)
 			}
 		}
-		e.setContentID(content, size)
+		e.setFingerprint(proof, size)
 	}
 	if err := c.proveByHashing(ctx, unproved); err != nil {
 		return nil, err

@@ -1,18 +1,17 @@
 package gitpatch
 
 import (
-	"regexp"
-
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/lazyregexp"
 )
 
 // With core.protectNTFS, the default on every platform, Git also refuses the NTFS aliases of a reserved name:
 // its 8.3 short names, with trailing dots and spaces, with an alternate data stream, and after a backslash.
 var (
-	gitDirectoryPattern = regexp.MustCompile(`(?i)(^|/)\.git(/|$)`)
-	gitAliasPattern     = regexp.MustCompile(`(?i)(^|/|[^/]\\)(\.git|git~1)[. ]*([/\\:]|$)`)
+	gitDirectoryPattern = lazyregexp.New(`(?i)(^|/)\.git(/|$)`)
+	gitAliasPattern     = lazyregexp.New(`(?i)(^|/|[^/]\\)(\.git|git~1)[. ]*([/\\:]|$)`)
 	// gitmodulesPattern applies only to symbolic links.
-	gitmodulesPattern = regexp.MustCompile(`(?i)(^|/)\.gitmodules/|(^|/|[^/]\\)(\.gitmodules|gitmod~[1-4]|` +
+	gitmodulesPattern = lazyregexp.New(`(?i)(^|/)\.gitmodules/|(^|/|[^/]\\)(\.gitmodules|gitmod~[1-4]|` +
 		`gi7eba~[1-9]|gi7eb~[1-9]\d|gi7e~[1-9]\d{2}|gi7~[1-9]\d{3}|gi~[1-9]\d{4}|g~[1-9]\d{5}|~[1-9]\d{6})[. ]*(:|$)`)
 )
 
@@ -20,9 +19,9 @@ var (
 func (c Change) FindOmissionReason() string {
 	path, isSymlink := c.After.Path, c.Before.Kind == manifest.Symlink || c.After.Kind == manifest.Symlink
 	switch {
-	case gitDirectoryPattern.MatchString(path):
+	case gitDirectoryPattern.Get().MatchString(path):
 		return "In a Git directory"
-	case gitAliasPattern.MatchString(path), isSymlink && gitmodulesPattern.MatchString(path):
+	case gitAliasPattern.Get().MatchString(path), isSymlink && gitmodulesPattern.Get().MatchString(path):
 		return "Reserved by Git"
 	}
 	return ""

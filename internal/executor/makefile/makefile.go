@@ -6,9 +6,10 @@ package makefile
 
 import (
 	"path"
-	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/quillfern/snapws/internal/platform/lazyregexp"
 )
 
 // Names are the files that make reads, in its order.
@@ -27,7 +28,7 @@ const (
 	maxPatternCount   = 256
 )
 
-var assignmentPattern = regexp.MustCompile(`^(?:(?:export|override)\s+)*([^\s:#=+?!]+)\s*(:{0,3}=|\+=|\?=|!=)\s*(.*)$`)
+var assignmentPattern = lazyregexp.New(`^(?:(?:export|override)\s+)*([^\s:#=+?!]+)\s*(:{0,3}=|\+=|\?=|!=)\s*(.*)$`)
 
 type rule struct {
 	prerequisites []string
@@ -90,7 +91,7 @@ func Parse(content []byte) *Makefile {
 }
 
 func (p *parser) addAssignment(text string) bool {
-	match := assignmentPattern.FindStringSubmatch(text)
+	match := assignmentPattern.Get().FindStringSubmatch(text)
 	if match == nil {
 		return false
 	}

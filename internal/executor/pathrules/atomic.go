@@ -55,3 +55,14 @@ func (r *Rules) findRuleGroup(directory, name string) (group *Group) {
 func (r *Rules) FindAtomicGroup(target string) *Group {
 	return r.NewClassifier(nil, manifest.Tree{}).Classify(target).Group
 }
+
+// MemoizeAtomic returns a function that reports whether FindAtomicGroup finds a group. It classifies each directory once.
+func (r *Rules) MemoizeAtomic() func(target string) bool {
+	var classifier *Classifier // Most commits need none.
+	return func(target string) bool {
+		if classifier == nil {
+			classifier = r.NewClassifier(nil, manifest.Tree{})
+		}
+		return classifier.Classify(target).Group != nil
+	}
+}

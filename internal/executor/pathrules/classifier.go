@@ -28,6 +28,8 @@ type Classifier struct {
 	// ReadSavedHeader, if set, returns the start of a file of the second tree, or nil if that is unknown.
 	// With it, a main file that was deleted or overwritten keeps its group.
 	ReadSavedHeader HeaderReader
+	// IsTracked, if set, reports whether Git tracks a path of the first tree. Such a file is content, never a lock.
+	IsTracked func(path string) bool
 
 	rules *Rules
 	// trees are the versions, newest first. A store's markers may be in any of them.
@@ -91,6 +93,9 @@ func (c *Classifier) FindRole(target string) (class Class) {
 				}
 			}
 		}
+	}
+	if class.Role == Lock && c.IsTracked != nil && c.IsTracked(target) {
+		return Class{}
 	}
 	return class
 }

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/lazyregexp"
 )
 
 // An excludeRule has the meaning of a line of .gitignore.
@@ -34,6 +36,18 @@ func compileExcludeRules(texts []string) ([]excludeRule, error) {
 		hasLaterException = hasLaterException || isException
 	}
 	return rules, nil
+}
+
+// unsupportedExcludePattern matches the syntax of .gitignore that a glob reads otherwise: a named character class, and trailing white space.
+var unsupportedExcludePattern = lazyregexp.New(`\[.*\[:[a-z]+:\].*\]|[^\\][ \r\n]$`)
+
+// ValidateNewExcludeRules refuses a rule that would not exclude what it does in .gitignore. New accepts those, because a workspace may have them.
+func ValidateNewExcludeRules(texts []string) error {
+	if index := slices.IndexFunc(texts, unsupportedExcludePattern.Get().MatchString); index >= 0 {
+		return apierror.New(apierror.InvalidArgument, "the exclude rule %.100q has a named character class or ends in white space; "+
+			"write a range such as [0-9], and remove or escape the white space", texts[index])
+	}
+	return nil
 }
 
 // HasExcludeRules reports whether IsExcluded can be true.

@@ -16,7 +16,7 @@ import (
 type GitPart uint8
 
 const (
-	// GitOther is every path that has no other part, such as config, packed-refs, shallow and reftable/.
+	// GitOther is every path that has no other part, such as packed-refs, shallow and reftable/.
 	GitOther GitPart = iota
 	// GitContainer is a directory that Git creates and removes as its entries need.
 	GitContainer
@@ -25,17 +25,21 @@ const (
 	GitPack
 	GitRef
 	GitReflog
-	// GitCheckout is HEAD, the index, the state of an operation in progress, or anything in worktrees/.
+	// GitCheckout is HEAD, the index, the state of an operation in progress, or a linked work tree in worktrees/.
 	GitCheckout
-	// GitScratch records the last operation, and nothing depends on it.
-	GitScratch
+	// GitLastResult is a file that a command overwrites without reading it, and that a later command reads.
+	GitLastResult
+	// GitHeadLog is logs/HEAD, to which commands append. Git resolves "-" and @{-1} from its last lines.
+	GitHeadLog
+	// GitConfig is config, if its content merges by section. FindGitPart reads no content, and gives GitOther.
+	GitConfig
 )
 
 // These match paths relative to a Git directory.
 var (
-	gitContainers = pathglob.New("{objects,refs,logs,modules}/**")
-	gitScratch    = pathglob.New("{ORIG_HEAD,FETCH_HEAD,COMMIT_EDITMSG,AUTO_MERGE,logs/HEAD}")
-	gitCheckout   = pathglob.New("{HEAD,*_HEAD,index,sharedindex.*,MERGE_*,SQUASH_MSG,BISECT_*,{NOTES_MERGE_*,rebase-*,sequencer,worktrees}/**}")
+	gitContainers  = pathglob.New("{worktrees,{objects,refs,logs,modules}/**}")
+	gitLastResults = pathglob.New("{ORIG_HEAD,FETCH_HEAD,COMMIT_EDITMSG,AUTO_MERGE}")
+	gitCheckout    = pathglob.New("{HEAD,*_HEAD,index,sharedindex.*,MERGE_*,SQUASH_MSG,BISECT_*,{NOTES_MERGE_*,rebase-*,sequencer,worktrees}/**}")
 	// gitCheckoutRefs belong to one checkout.
 	gitCheckoutRefs = pathglob.New("{,logs/}refs/{bisect,rewritten,worktree}/**")
 
@@ -55,8 +59,10 @@ func FindGitPart(name string, before, after manifest.Kind) GitPart {
 		return GitOther
 	case isDirectory && gitContainers.Match(name):
 		return GitContainer
-	case gitScratch.Match(name) && !hasKind(manifest.Directory):
-		return GitScratch
+	case gitLastResults.Match(name) && !hasKind(manifest.Directory):
+		return GitLastResult
+	case name == "logs/HEAD" && !hasKind(manifest.Directory):
+		return GitHeadLog
 	case gitCheckout.Match(name), gitCheckoutRefs.Match(name):
 		return GitCheckout
 	case strings.HasPrefix(refName, "refs/") && plumbing.ReferenceName(refName).Validate() == nil:
@@ -71,6 +77,20 @@ func FindGitPart(name string, before, after manifest.Kind) GitPart {
 	default:
 		return GitLooseObject
 	}
+}
+
+// gitOperationMarkers are the names by which Git itself detects an operation in progress.
+var gitOperationMarkers = []string{"MERGE_HEAD", "CHERRY_PICK_HEAD", "REVERT_HEAD", "BISECT_LOG", "rebase-apply", "rebase-merge", "sequencer"}
+
+// IsGitOperationState reports whether name, which has the part GitLastResult, belongs to an operation in progress in directory of tree.
+// For example, `git am --abort` resets the branch to ORIG_HEAD.
+func IsGitOperationState(tree manifest.Tree, directory, name string) bool {
+	return (name == "ORIG_HEAD" || name == "AUTO_MERGE") && HasGitOperation(tree, directory)
+}
+
+// HasGitOperation reports whether the Git directory at directory of tree has a merge, rebase or other operation in progress.
+func HasGitOperation(tree manifest.Tree, directory string) bool {
+	return slices.ContainsFunc(gitOperationMarkers, func(marker string) bool { return tree.Get(manifest.JoinPath(directory, marker)).Exists() })
 }
 
 // FindGitDirectory returns the Git directory that g consists of, if each of trees has it.

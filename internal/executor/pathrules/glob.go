@@ -48,3 +48,40 @@ func findMatch(globs []glob, target string) (prefix string, matched *glob) {
 	}
 	return "", nil
 }
+
+// A Matcher has globs of the kind that rules have.
+type Matcher struct{ globs []glob }
+
+// NewMatcher validates and compiles texts.
+func NewMatcher(texts []string) (Matcher, error) {
+	globs, err := compileEach(texts, compileGlob)
+	return Matcher{globs}, err
+}
+
+// Matches reports whether a glob matches target or a directory above it. The root is empty.
+func (m Matcher) Matches(target string) bool {
+	_, matched := findMatch(m.globs, target)
+	return matched != nil
+}
+
+// ListPatterns returns patterns of package pathglob for whole paths that, with their descendants, have the same matches.
+// isWhole says that they would not, and that the root must stand for them.
+func (m Matcher) ListPatterns() (patterns []string, isWhole bool) {
+	for _, g := range m.globs {
+		pattern := g.String()
+		if !g.isAnchored {
+			pattern = "**/" + pattern
+		}
+		patterns, isWhole = append(patterns, pattern), isWhole || len(pattern) > pathglob.MaxPatternBytes
+	}
+	return patterns, isWhole || m.Matches("")
+}
+
+// ValidateTrackedGlobs checks the globs of one rule or mount.
+func ValidateTrackedGlobs(texts []string) error {
+	if len(texts) > maxGlobCount {
+		return apierror.New(apierror.LimitExceeded, "track_reads has %d globs, and the limit is %d", len(texts), maxGlobCount)
+	}
+	_, err := NewMatcher(texts)
+	return err
+}

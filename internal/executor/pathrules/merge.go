@@ -14,10 +14,11 @@ type MergeMode string
 
 // The modes of a merge rule.
 const (
-	MergeNone  MergeMode = "none"
-	MergeText  MergeMode = "text"
-	MergeUnion MergeMode = "union"
-	MergeJSON  MergeMode = "json"
+	MergeNone          MergeMode = "none"
+	MergeText          MergeMode = "text"
+	MergeUnion         MergeMode = "union"
+	MergeJSON          MergeMode = "json"
+	MergeUnorderedJSON MergeMode = "json-unordered"
 )
 
 // unionExtensions are the extensions of the files of independent lines, to which the flag --merge union applies.
@@ -34,8 +35,9 @@ func compileMergeRules(messages []*pb.MergeRule) (rules []mergeRule, err error) 
 	}
 	for _, message := range messages {
 		mode := MergeMode(message.GetMode())
-		if !slices.Contains([]MergeMode{MergeText, MergeUnion, MergeJSON, MergeNone}, mode) {
-			return nil, apierror.New(apierror.InvalidArgument, "the merge mode of glob %.100q is %.100q, expected text, union, json or none", message.GetGlob(), mode)
+		if !slices.Contains([]MergeMode{MergeText, MergeUnion, MergeJSON, MergeUnorderedJSON, MergeNone}, mode) {
+			return nil, apierror.New(apierror.InvalidArgument, "the merge mode of glob %.100q is %.100q, expected text, union, json, json-unordered or none",
+				message.GetGlob(), mode)
 		}
 		compiled, err := compileGlob(message.GetGlob())
 		if err != nil {

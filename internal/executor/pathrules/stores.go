@@ -23,6 +23,8 @@ const (
 	Log
 	// GitIndex is rewritten by queries, which change only its cached data.
 	GitIndex
+	// GitSharedIndex is the immutable part of a split index. A query may create one.
+	GitSharedIndex
 )
 
 // A store is a program's format whose files are consistent only together. It is identified
@@ -65,7 +67,8 @@ var gitStore = &store{
 		// Git creates packed-refs.new exclusively, like a lock file.
 		Lock: pathglob.New("{,worktrees/*/}{{*HEAD,AUTO_MERGE,BISECT_*,MERGE_*,NOTES_MERGE_*,index,index.stash.*,next-index-*,config,config.worktree," +
 			"packed-refs,shallow,gc.pid,gc.log}.lock,gc.pid,packed-refs.new,{info,logs,objects,rebase-apply,rebase-merge,refs,reftable,sequencer}/**/*.lock}"),
-		GitIndex: pathglob.New("{,worktrees/*/}index"),
+		GitIndex:       pathglob.New("{,worktrees/*/}index"),
+		GitSharedIndex: pathglob.New("{,worktrees/*/}sharedindex.*"),
 	},
 }
 
@@ -134,6 +137,40 @@ func hasMarker(tree manifest.Tree, directory, marker string) bool {
 
 func (s *store) hasMagic(header []byte) bool {
 	return s.magic != "" && len(header) > s.magicOffset && bytes.HasPrefix(header[s.magicOffset:], []byte(s.magic))
+}
+
+// ListLogPaths returns the paths that the logs and journals of a database at mainPath can have.
+func ListLogPaths(mainPath string) (paths []string) {
+	for _, s := range knownStores {
+		for _, candidate := range s.sidecars {
+			if candidate.role == Log {
+				paths = append(paths, mainPath+candidate.suffix)
+			}
+		}
+	}
+	return paths
+}
+
+// ListMainPaths returns the paths of the databases of which sidecarPath would be a log or another file that is no lock.
+func ListMainPaths(sidecarPath string) (paths []string) {
+	for _, s := range knownStores {
+		for _, candidate := range s.sidecars {
+			if mainPath, ok := candidate.findMainName(sidecarPath); ok && candidate.role != Lock {
+				paths = append(paths, mainPath)
+			}
+		}
+	}
+	return paths
+}
+
+// ListNamedMainPaths returns those of ListMainPaths that have a database's extension, and so form a group without a header.
+func ListNamedMainPaths(sidecarPath string) []string {
+	return slices.DeleteFunc(ListMainPaths(sidecarPath), func(mainPath string) bool { return !hasKnownExtension(mainPath) })
+}
+
+// MayBeMainFile reports whether entry has the size or the extension of a database's main file.
+func MayBeMainFile(entry manifest.Entry) bool {
+	return entry.Kind == manifest.File && (entry.Size > 0 && entry.Size%minPageSize == 0 || hasKnownExtension(entry.Path))
 }
 
 // findMainName returns the name of the main file of which name would be this sidecar.

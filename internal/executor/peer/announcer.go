@@ -13,6 +13,7 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/health"
 	"github.com/quillfern/snapws/internal/cluster/hedge"
 	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/executor/cache"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
@@ -46,15 +47,26 @@ type trackerState struct {
 func (n *Network) getTracker(member *pb.Member) *trackerState {
 	address := member.GetAddress()
 	if n.trackers[address] == nil {
-		n.trackers[address] = &trackerState{client: pbconnect.NewTrackerServiceClient(n.trackerClient, "https://"+address), member: member}
+		n.trackers[address] = &trackerState{client: storageclient.NewTrackerClient(n.trackerClient, address), member: member}
 	}
 	return n.trackers[address]
+}
+
+func (n *Network) listMembers() (members []*pb.Member) {
+	for _, cell := range n.config.ListCells() {
+		members = append(members, cell.GetMembership().GetMembers()...)
+	}
+	return members
 }
 
 // rankTrackers returns the trackers for a workspace that are not down, in rendezvous order,
 // and then the others. The caller holds the mutex.
 func (n *Network) rankTrackers(workspaceID id.Workspace) (up, down []*trackerState) {
-	for _, member := range packclient.RankMembers(n.config.Cluster.GetMembership().GetMembers(), workspaceID.Bytes()) {
+	cells, index := n.config.ListCells(), id.GetCell(workspaceID.Bytes())
+	if index >= len(cells) {
+		return nil, nil
+	}
+	for _, member := range packclient.RankMembers(cells[index].GetMembership().GetMembers(), workspaceID.Bytes()) {
 		if tracker := n.getTracker(member); n.health.IsSuspect(tracker.member) {
 			down = append(down, tracker)
 		} else {
@@ -167,7 +179,7 @@ func (n *Network) announce(ctx context.Context, group *sync.WaitGroup) int {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	holdings := make(map[*trackerState]map[id.Workspace]cache.Summary)
-	for _, member := range n.config.Cluster.GetMembership().GetMembers() {
+	for _, member := range n.listMembers() {
 		holdings[n.getTracker(member)] = make(map[id.Workspace]cache.Summary)
 	}
 	for _, summary := range n.config.Cache.ListWorkspaces() {
@@ -189,7 +201,7 @@ func (n *Network) announce(ctx context.Context, group *sync.WaitGroup) int {
 	}
 	for tracker, held := range holdings {
 		request := &pb.AnnounceRequest{Full: tracker.accepted == nil, Holdings: listChanges(tracker.accepted, held), Transfers: transfers[tracker]}
-		request.ReadHints, request.IsDraining = hints[tracker], n.isDraining.Load()
+		request.ReadHints, request.IsDraining = hints[tracker], n.isUnlisted()
 		age, isDown := time.Since(tracker.sentTime), n.health.IsSuspect(tracker.member)
 		due := age >= announceInterval/2 && (isDown || len(request.Transfers)+len(request.ReadHints) > 0) || age >= heartbeatInterval && len(held) > 0
 		// The first request removes what an earlier process announced.
@@ -265,7 +277,7 @@ func (n *Network) Locate(ctx context.Context, workspaceID id.Workspace) ([]*pb.E
 			locations[self.Name] = &pb.ExecutorLocation{Name: self.Name, Zone: self.Zone, Generation: uint64(summary.Generation), Complete: summary.Complete}
 		}
 	}
-	if n.isDraining.Load() {
+	if n.isUnlisted() {
 		delete(locations, self.Name)
 	}
 	// Ties are in an order that is stable, and different for each workspace.

@@ -19,11 +19,19 @@ func (n *Network) SetDraining(ctx context.Context, isDraining bool) {
 	}
 }
 
+// SetDiskHung is a second reason to be left out, and does not wait.
+func (n *Network) SetDiskHung(isHung bool) {
+	n.isDiskHung.Store(isHung)
+	n.requestAnnounce()
+}
+
+func (n *Network) isUnlisted() bool { return n.isDraining.Load() || n.isDiskHung.Load() }
+
 func (n *Network) isDrainingAnnounced() bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for _, member := range n.config.Cluster.GetMembership().GetMembers() {
-		if n.getTracker(member).isDraining != n.isDraining.Load() && !n.health.IsSuspect(member) {
+	for _, member := range n.listMembers() {
+		if n.getTracker(member).isDraining != n.isUnlisted() && !n.health.IsSuspect(member) {
 			return false
 		}
 	}

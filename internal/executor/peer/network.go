@@ -53,6 +53,8 @@ var (
 // Config configures a Network.
 type Config struct {
 	Identity *identity.Identity
+	// TrackerClient is a result of transport.NewClient for storage nodes. The default is a new one.
+	TrackerClient *http.Client
 	// Address is where peers reach Handler. If it is empty, nothing is shared or
 	// downloaded, and the trackers only learn what this executor holds.
 	Address string
@@ -65,7 +67,8 @@ type Config struct {
 	// WaitForQuiet is called before each frame that no run waits for. It returns within a fraction of Timeout.
 	WaitForQuiet func(context.Context)
 	Cache        *cache.Cache
-	Cluster      packclient.Cluster
+	// ListCells returns the storage nodes of each cell, by index. They are the trackers of its workspaces.
+	ListCells func() []packclient.Cluster
 }
 
 // Network is an executor's connection to the trackers and to its peers.
@@ -80,6 +83,7 @@ type Network struct {
 	frames      *lru.Cache[chunk.Hash, []byte]
 	announceNow chan struct{}
 	isDraining  atomic.Bool
+	isDiskHung  atomic.Bool
 
 	mutex     sync.Mutex
 	sequence  uint64
@@ -99,9 +103,10 @@ func NewNetwork(config Config) *Network {
 		limit = rate.Limit(config.UploadRateLimit)
 	}
 	return &Network{
-		config: config, health: health.NewTracker(config.Cluster), session: rand.Uint64(), frames: frames, announceNow: make(chan struct{}, 1),
-		trackerClient: transport.NewClient(config.Identity, identity.Storage), peerClient: transport.NewClient(config.Identity, identity.Executor),
-		uploadSlots: semaphore.NewWeighted(maxUploadCount), uploadLimiter: rate.NewLimiter(limit, chunk.MaxEncodedSize),
+		config: config, health: health.NewTracker(config.ListCells()[0]), session: rand.Uint64(), frames: frames, announceNow: make(chan struct{}, 1),
+		trackerClient: cmp.Or(config.TrackerClient, transport.NewClient(config.Identity, identity.Storage)),
+		peerClient:    transport.NewClient(config.Identity, identity.Executor),
+		uploadSlots:   semaphore.NewWeighted(maxUploadCount), uploadLimiter: rate.NewLimiter(limit, chunk.MaxEncodedSize),
 		transfers: make(map[id.Workspace]*transfer), trackers: make(map[string]*trackerState), unsentHints: make(map[id.Workspace][]uint64),
 	}
 }

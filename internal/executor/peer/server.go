@@ -17,6 +17,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/cache"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -144,6 +145,10 @@ func (s server) ReadPeerChunks(ctx context.Context, request *pb.ReadPeerChunksRe
 					}
 					if frame := s.buildFrame(u.workspace, frames[index]); frame != nil {
 						frame.Index = uint32(index)
+						if failpoint.Inject(ctx, "peer.corrupt-frame", index) != nil {
+							frame.Data = slices.Clone(frame.Data)
+							frame.Data[len(frame.Data)/2] ^= 1
+						}
 						if err := u.send(ctx, frame); err != nil {
 							return err
 						}

@@ -27,6 +27,10 @@ const (
 	MaxCloseDelay = closeInterval + 3*closeDelay
 	// maxQueuedCloses bounds the queue. The next renewal releases the pins that did not fit.
 	maxQueuedCloses = 1024
+	// A session without IDs renews each maxIdleInterval, once minIdleRenewals have had nothing to release.
+	// The first of those can miss a command whose outcome was unknown.
+	maxIdleInterval = 10 * time.Minute
+	minIdleRenewals = 2
 )
 
 // Storage is the part of the storage client that a Session uses.
@@ -57,6 +61,10 @@ type Session struct {
 	erasure *pb.ErasureProgress
 	// leaseTTL is the one from which Run has derived its interval, or 0.
 	leaseTTL time.Duration
+	// idleRenewalCount counts the releasing renewals since the session last held an ID. The last had renewalIndex and renewalTime.
+	idleRenewalCount        int
+	holdCount, renewalIndex uint64
+	renewalTime             time.Time
 }
 
 // New returns a Session. The caller holds all recovered IDs before it calls Run.
@@ -72,6 +80,7 @@ func (s *Session) Hold(liveID [id.Size]byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.held[liveID] = false
+	s.holdCount, s.idleRenewalCount = s.holdCount+1, 0
 }
 
 // Release lets the next renewal drop what Hold kept.
@@ -143,13 +152,32 @@ func (s *Session) Run(ctx context.Context) {
 		} else if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot renew the session", "error", err)
 		}
-		// The jitter spreads the renewals of executors that started together.
+		s.waitForRenewal(ctx, interval)
+	}
+}
+
+// waitForRenewal returns when the next renewal is due.
+func (s *Session) waitForRenewal(ctx context.Context, interval time.Duration) {
+	for {
 		select {
 		case <-ctx.Done():
+			return
 		case <-s.renewals:
-		case <-time.After(interval/2 + rand.N(interval/2+1)):
+			return
+		case <-time.After(interval/2 + rand.N(interval/2+1)): // The jitter spreads the renewals of executors that started together.
+		}
+		if !s.maySkipRenewal(interval) {
+			return
 		}
 	}
+}
+
+// maySkipRenewal reports whether a renewal would change nothing but the lease. Any result, and a loss, changes the observed index.
+func (s *Session) maySkipRenewal(interval time.Duration) bool {
+	observedIndex := s.storage.GetObservedIndex()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.idleRenewalCount >= minIdleRenewals && observedIndex == s.renewalIndex && time.Since(s.renewalTime)+interval < min(s.leaseTTL/4, maxIdleInterval)
 }
 
 func (s *Session) renew(ctx context.Context) (leaseTTL time.Duration, err error) {
@@ -165,7 +193,9 @@ func (s *Session) renew(ctx context.Context) (leaseTTL time.Duration, err error)
 		}
 	}
 	s.mutex.Lock()
-	renewal.Erasure = s.erasure
+	// The count stays 0 if this renewal fails.
+	holdCount, idleRenewalCount := s.holdCount, s.idleRenewalCount
+	renewal.Erasure, s.idleRenewalCount = s.erasure, 0
 	for liveID := range s.held {
 		renewal.LiveIds = append(renewal.LiveIds, liveID[:])
 	}
@@ -182,6 +212,9 @@ func (s *Session) renew(ctx context.Context) (leaseTTL time.Duration, err error)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if renewal.ObservedIndex > 0 && len(renewal.LiveIds) == 0 && s.holdCount == holdCount {
+		s.idleRenewalCount, s.renewalIndex, s.renewalTime = idleRenewalCount+1, result.GetIndex(), time.Now()
+	}
 	for _, data := range result.GetExpiredMountIds() {
 		if mountID, err := id.FromBytes[id.Mount](data); err == nil {
 			if _, held := s.held[mountID]; held && isOpened[mountID] {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -20,6 +21,8 @@ const leaseTTL = 8 * time.Second
 type fakeStorage struct {
 	mutex    sync.Mutex
 	commands []*pb.Command
+	// leaseTTL replaces the constant unless it is 0.
+	leaseTTL time.Duration
 }
 
 func (f *fakeStorage) GetObservedIndex() uint64 { return uint64(len(f.listCommands())) }
@@ -28,7 +31,8 @@ func (f *fakeStorage) Submit(_ context.Context, command *pb.Command) (*pb.Result
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.commands = append(f.commands, command)
-	return &pb.Result{Index: uint64(len(f.commands)), LeaseTtlNs: int64(leaseTTL), ExpiredMountIds: command.GetRenewSession().GetLiveIds()}, nil
+	index := uint64(len(f.commands))
+	return &pb.Result{Index: index, LeaseTtlNs: int64(cmp.Or(f.leaseTTL, leaseTTL)), ExpiredMountIds: command.GetRenewSession().GetLiveIds()}, nil
 }
 
 func (f *fakeStorage) listCommands() []*pb.Command {
@@ -111,5 +115,30 @@ func TestAnotherLeaseTTLStartsARenewal(t *testing.T) {
 		s.ObserveLeaseTTL(leaseTTL / 2)
 		synctest.Wait()
 		require.Len(t, storage.listCommands(), count+1)
+	})
+}
+
+func TestOnlyASessionWithoutIDsAndResultsSkipsRenewals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		storage := &fakeStorage{leaseTTL: 24 * time.Hour}
+		s, mountID := New(storage, func() error { return nil }), id.New[id.Mount]()
+		countRenewals := func(period time.Duration) int {
+			synctest.Wait()
+			previousCount := len(storage.listCommands())
+			time.Sleep(period)
+			synctest.Wait()
+			return len(storage.listCommands()) - previousCount
+		}
+		go s.Run(t.Context())
+		countRenewals(time.Minute)
+		require.InDelta(t, 6, countRenewals(6*maxIdleInterval), 1)
+
+		_, _ = storage.Submit(t.Context(), &pb.Command{})
+		require.Positive(t, countRenewals(time.Minute), "a result is acknowledged")
+		s.Hold(mountID)
+		require.GreaterOrEqual(t, countRenewals(time.Hour), 60)
+		s.Release(mountID)
+		require.GreaterOrEqual(t, countRenewals(minIdleRenewals*time.Minute), minIdleRenewals)
+		require.InDelta(t, 6, countRenewals(6*maxIdleInterval), 1)
 	})
 }

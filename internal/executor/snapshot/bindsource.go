@@ -8,10 +8,17 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/platform/runroot"
 )
 
 // A path through a bind mount of a mount's subdirectory does not lead through that mount's root.
 // The caller's mount table has the bind mount's source, whose ancestors this process reaches through its own mounts of that file system.
+
+// IsOverlayMount reports whether mount shows all or part of any executor's overlay, whose source is its private directory.
+func IsOverlayMount(mount *mountinfo.Info) bool {
+	return mount.FSType == "overlay" && strings.Contains(mount.Source, "/mounts/overlay/mounts/")
+}
 
 // findMountAboveBindSources returns the directory of a mount that contains the source of a bind mount that one of descriptors is in, or "".
 // The descriptors are in the mount namespace of processID, which is 0 for this process.
@@ -29,6 +36,10 @@ func findMountAboveBindSources(descriptors []int, processID int32, findMount Mou
 				if isBelow && own.Major == bind.Major && own.Minor == bind.Minor && directory == "" {
 					directory = findMountAmongAncestors(own, relativePath, findMount)
 				}
+			}
+			// The mount table alone identifies these, also if this process has no mount of their file system.
+			if directory == "" && (IsOverlayMount(bind) || runroot.Find(bind.Root) != "") {
+				directory = bind.Mountpoint
 			}
 		}
 		return err
@@ -80,6 +91,8 @@ func findMountAmongAncestors(fileSystem *mountinfo.Info, relativePath string, fi
 		directory := findMount([]PathDirectory{{path, FileID{stat.Dev, stat.Ino}}})
 		if directory == "" && hasRootMark(ancestor) {
 			directory = path
+		} else if directory == "" && hasMark(ancestor, name) {
+			directory = filepath.Join(path, name)
 		}
 		if unix.Close(ancestor); directory != "" {
 			return directory

@@ -6,12 +6,12 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot/renames"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
@@ -23,17 +23,17 @@ type Capture struct {
 	Tree manifest.Tree
 	// Skipped is sorted by path.
 	Skipped []Skipped
-	// TornPaths is empty without CaptureOptions.AllowTornFiles.
-	TornPaths []string
 	// BaseDirectories is set by a backend whose mounts are plain directories.
 	BaseDirectories BaseDirectories
-	// Selection is that of the CaptureOptions.
-	Selection Selection
+	// Selection and Included are those of the CaptureOptions.
+	Selection, Included Selection
 
 	scanner     *Scanner
 	root        *node
 	directory   *os.File
 	replacement *replacement
+	// flush is nil until StartFlush.
+	flush *runningFlush
 	// spool is nil unless an InstantMount made the capture.
 	spool *spool
 	// read is set instead of directory by NewCapture, and in addition by a SourceReader.
@@ -44,6 +44,9 @@ type Capture struct {
 	abandonedReads *sync.RWMutex
 	// views maps a path to its directoryView.
 	views *sync.Map
+	// renames is that of the scanner, and renamePosition precedes the first pass.
+	renames        *renames.Record
+	renamePosition renames.Position
 }
 
 // ReadChunk is the ChunkReader for the entries of Tree. It is safe for concurrent
@@ -58,7 +61,7 @@ func (c *Capture) ReadChunk(ctx context.Context, entry manifest.Entry, index int
 }
 
 // HasLocalData reports whether the content of the file at path is in the scanned directory, and not only in the base.
-func (c *Capture) HasLocalData(path string) bool { return c.root.findDescendant(path).hasLocalData() }
+func (c *Capture) HasLocalData(path string) bool { return c.findNode(path).hasLocalData() }
 
 func (c *Capture) readScannedChunk(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
 	if c.process != nil {
@@ -96,39 +99,26 @@ func (c *Capture) openFile(path string) (int, error) {
 	return c.scanner.openPath(int(c.directory.Fd()), path, fileFlags, c.scanner.resolveFlags)
 }
 
-// openPath is openAt below the root of the scanner's directory, with the permissions that the scanner may add.
-func (s *Scanner) openPath(root int, path string, flags int, resolve uint64) (int, error) {
-	file, err := openAt(root, path, flags, resolve)
-	if !errors.Is(err, unix.EACCES) || !s.mayChangeModes {
-		return file, err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.openDeniedPath(root, "", path, flags)
-}
-
-// openDeniedPath opens an entry of this user with fileFlags or O_PATH although it, or directories above it, deny access. directory is at directoryPath.
-func (s *Scanner) openDeniedPath(directory int, directoryPath, path string, entryFlags int) (file int, err error) {
-	name, rest, isDirectory := strings.Cut(path, "/")
-	flags, permission := entryFlags, uint32(0o400)
-	if isDirectory {
-		flags, permission = directoryFlags, 0o500
-	} else if flags&unix.O_PATH != 0 {
-		return openAt(directory, name, flags, unix.RESOLVE_NO_XDEV)
-	}
-	descriptor, restoreMode, err := s.openDenied(directory, manifest.JoinPath(directoryPath, name), flags, permission)
-	if err != nil {
-		return -1, err
-	}
-	if file = descriptor; isDirectory {
-		defer unix.Close(descriptor)
-		file, err = s.openDeniedPath(descriptor, manifest.JoinPath(directoryPath, name), rest, entryFlags)
-	}
-	if restoreErr := restoreMode(); restoreErr != nil && err == nil {
-		unix.Close(file)
-		return -1, restoreErr
+// openPath is openAt, and for an executor without root also opens what its own modes deny.
+func (s *Scanner) openPath(directory int, path string, flags int, resolve uint64) (int, error) {
+	file, err := openAt(directory, path, flags, resolve)
+	if errors.Is(err, unix.EACCES) && s.usesOpener {
+		return openDenied(directory, path, flags, resolve)
 	}
 	return file, err
+}
+
+// examineEntry calls examine with name in parent. If parent denies searching, it passes a descriptor of the entry and "" instead.
+func (s *Scanner) examineEntry(parent int, name string, examine func(directory int, name string) error) error {
+	if err := examine(parent, name); !errors.Is(err, unix.EACCES) || !s.usesOpener {
+		return err
+	}
+	entry, err := openDenied(parent, name, unix.O_PATH|unix.O_NOFOLLOW, s.resolveFlags)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(entry)
+	return examine(entry, "")
 }
 
 // Close releases the directory. It may be called more than once.

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +18,7 @@ const (
 
 // NewCapture returns the capture of content that is in no directory. None of its directories counts as replaced.
 func NewCapture(tree manifest.Tree, skipped []Skipped, read ChunkReader) *Capture {
-	return &Capture{Tree: tree, Skipped: skipped, scanner: &Scanner{}, root: &node{}, read: read}
+	return &Capture{Tree: tree, Skipped: skipped, scanner: &Scanner{}, root: &node{}, views: new(sync.Map), read: read}
 }
 
 // ConvertTime returns the nearest modification time that an entry can have, and the reason to report if that is not modified.

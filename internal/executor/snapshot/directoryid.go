@@ -88,6 +88,15 @@ func (c *Capture) findView(r *resolver, path string) directoryView {
 	return view
 }
 
+// findNode is findDescendant at a cost that does not grow with the depth of path.
+func (c *Capture) findNode(path string) *node {
+	parent, name := manifest.SplitPath(path)
+	if parent == "" {
+		return c.root.findChild(name)
+	}
+	return c.findView(&resolver{base: c.scanner.baseTree}, parent).findChild(name)
+}
+
 // GetDirectoryID returns the ID of a directory of Tree.
 func (c *Capture) GetDirectoryID(path string) DirectoryID {
 	s := c.scanner
@@ -98,7 +107,11 @@ func (c *Capture) GetDirectoryID(path string) DirectoryID {
 	} else if c.BaseDirectories == nil {
 		return GetBaseDirectoryID(path) // A copy that an earlier release made.
 	}
-	captured := c.root.findDescendant(path).version
+	n := c.findNode(path)
+	if n.inodeID != 0 {
+		return c.convertFileID(n.inodeID)
+	}
+	captured := n.version
 	identity, err := s.getIdentity(int(c.directory.Fd()), path)
 	// The directory may have been replaced since the capture. Its own birth time is then unknown.
 	if err != nil || identity.Inode != captured.inode || captured.changedNanos != 0 && identity.BirthNanos > captured.changedNanos {

@@ -58,5 +58,5 @@ func findQuotaGroupPath(directory string) (string, error) {
 	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), lookupRequest, uintptr(unsafe.Pointer(&lookup))); errno != 0 {
 		return "", &os.PathError{Op: "BTRFS_IOC_INO_LOOKUP", Path: directory, Err: errno}
 	}
-	return fmt.Sprintf("%s/qgroups/0_%d", findBtrfsSysfsPath(descriptor), lookup.subvolumeID), nil
+	return fmt.Sprintf("%s/qgroups/0_%d", FindBtrfsSysfsPath(descriptor), lookup.subvolumeID), nil
 }

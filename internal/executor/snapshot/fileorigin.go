@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"cmp"
-	"io"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -16,17 +15,9 @@ type FileOrigin struct {
 	ID DirectoryID
 	// BaseID is the ID in the base of a file that an overlay has copied up, if the kernel has recorded its path there. Otherwise it is 0.
 	BaseID DirectoryID
-	// IsCopiedUp marks a file of an overlay's base that has no BaseID, because its data was copied up before any rename.
+	// IsCopiedUp marks a file of an overlay's base that has one link and no BaseID, because its data was copied up before any rename.
 	IsCopiedUp bool
-	// BaseModifiedNanos is the modification time that such a file has in the base, unless the run has set its access time.
-	// A base file's two times are equal, a copy-up keeps them, and a mount never updates the access time.
-	BaseModifiedNanos int64
-	// HasHardLinks marks a copied-up file whose inode has more than one path.
-	HasHardLinks bool
 }
-
-// Matches reports whether the file is the one that has fileID.
-func (o FileOrigin) Matches(fileID DirectoryID) bool { return o.ID == fileID || o.BaseID == fileID }
 
 // inspectFile calls inspect with the regular file that is now at path, unless there is none. A run cannot make it block.
 func (c *Capture) inspectFile(path string, inspect func(*os.File, *unix.Stat_t)) {
@@ -44,9 +35,19 @@ func (c *Capture) inspectFile(path string, inspect func(*os.File, *unix.Stat_t))
 	})
 }
 
+// GetFileID returns the FileOrigin.ID of a regular file of Tree.
+func (c *Capture) GetFileID(path string) DirectoryID {
+	if n := c.findNode(path); n != nil && n.inodeID != 0 {
+		return c.convertFileID(n.inodeID)
+	} else if n == nil && c.scanner.IsUpper {
+		return c.findBaseFileID(path, "")
+	}
+	return c.FindFileOrigin(path).ID
+}
+
 // FindFileOrigin examines the regular file of Tree that is now at path.
 func (c *Capture) FindFileOrigin(path string) (result FileOrigin) {
-	n := c.root.findDescendant(path)
+	n := c.findNode(path)
 	if c.scanner.IsUpper && n == nil {
 		return FileOrigin{ID: c.findBaseFileID(path, "")}
 	}
@@ -62,7 +63,7 @@ func (c *Capture) FindFileOrigin(path string) (result FileOrigin) {
 		if length, _ := unix.Fgetxattr(int(file.Fd()), "trusted.overlay.redirect", redirect[:]); length > 0 || n.isMetacopy {
 			result.BaseID = c.findBaseFileID(path, string(redirect[:max(length, 0)]))
 		}
-		result.IsCopiedUp, result.BaseModifiedNanos, result.HasHardLinks = result.BaseID == 0, convertToNanos(stat.Atim), stat.Nlink > 1
+		result.IsCopiedUp = result.BaseID == 0 && stat.Nlink == 1
 	})
 	return result
 }
@@ -81,27 +82,6 @@ func (c *Capture) convertFileID(fileID DirectoryID) DirectoryID {
 	return cmp.Or(c.BaseDirectories[fileID], fileID)
 }
 
-// VisitFileIDs calls visit with the FileOrigin.ID of at least each regular file that the run created, wrote or renamed. It makes no system call.
-func (c *Capture) VisitFileIDs(visit func(path string, fileID DirectoryID)) {
-	if !c.scanner.IsUpper && c.BaseDirectories == nil {
-		return // A copy that an earlier release made.
-	}
-	c.root.visitDescendants("", manifest.File, func(path string, file *node) {
-		if file.fileID != 0 {
-			visit(path, c.convertFileID(file.fileID))
-		}
-	})
-}
-
-// GroupPathsByInode returns the paths of each regular file that the capture scanned: all of a copy, and those of an overlay's upper directory.
-func (c *Capture) GroupPathsByInode() map[uint64][]string {
-	pathsByInode := map[uint64][]string{}
-	c.root.visitDescendants("", manifest.File, func(path string, file *node) {
-		pathsByInode[file.version.inode] = append(pathsByInode[file.version.inode], path)
-	})
-	return pathsByInode
-}
-
 // findBaseFileID returns the ID of the base's file that an overlay finds for path by redirect, which may be empty. It returns 0 if there is none.
 func (c *Capture) findBaseFileID(path, redirect string) DirectoryID {
 	r, parentOrigin := &resolver{base: c.scanner.baseTree}, origin{Kind: manifest.Directory}
@@ -113,12 +93,4 @@ func (c *Capture) findBaseFileID(path, redirect string) DirectoryID {
 		return GetBaseDirectoryID(lower.Path)
 	}
 	return 0
-}
-
-// SampleFile returns up to maxBytes from the start of the file that is now at path. They are not verified against Tree.
-func (c *Capture) SampleFile(path string, maxBytes int64) (sample []byte) {
-	c.inspectFile(path, func(file *os.File, _ *unix.Stat_t) {
-		sample, _ = io.ReadAll(io.LimitReader(file, maxBytes)) // A part is a sample too.
-	})
-	return sample
 }

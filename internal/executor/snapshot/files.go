@@ -11,7 +11,6 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/chunk"
-	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 const (
@@ -34,40 +33,6 @@ func openAt(directory int, path string, flags int, resolve uint64) (int, error) 
 			return descriptor, err
 		}
 	}
-}
-
-// openWithPermission adds the permission bits that the owner lacks to name, and opens it.
-// The caller calls restoreMode when it no longer needs the permission. That keeps a mode that another process has set meanwhile.
-func openWithPermission(directory int, name string, flags int, permission uint32) (descriptor int, restoreMode func() error, err error) {
-	handle, err := openAt(directory, name, unix.O_PATH, unix.RESOLVE_NO_XDEV)
-	if err != nil {
-		return -1, nil, err
-	}
-	var stat unix.Stat_t
-	if err = unix.Fstat(handle, &stat); err == nil {
-		err = unix.Chmod(GetDescriptorPath(handle), stat.Mode&manifest.ModeMask|permission)
-	}
-	if err != nil {
-		unix.Close(handle)
-		return -1, nil, err
-	}
-	restoreMode = func() error {
-		defer unix.Close(handle)
-		return removePermission(handle, stat.Mode&manifest.ModeMask, permission)
-	}
-	if descriptor, err = unix.Open(GetDescriptorPath(handle), flags|unix.O_CLOEXEC, 0); err != nil {
-		return -1, nil, errors.Join(err, restoreMode())
-	}
-	return descriptor, restoreMode, nil
-}
-
-// removePermission gives the file that is open as descriptor its earlier mode, if it has that mode with permission added.
-func removePermission(descriptor int, mode, permission uint32) error {
-	var stat unix.Stat_t
-	if err := unix.Fstat(descriptor, &stat); err != nil || stat.Mode&manifest.ModeMask != mode|permission {
-		return err
-	}
-	return unix.Chmod(GetDescriptorPath(descriptor), mode)
 }
 
 // readNames returns the sorted names in a directory that was just opened.

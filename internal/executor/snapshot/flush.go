@@ -42,8 +42,8 @@ type FlusherConfig struct {
 	Root int
 	// StateDirectory is the mount's private directory.
 	StateDirectory string
-	// OwnsFileSystem says that no other mount writes to the file system of Root, so that syncfs waits for no other data.
-	OwnsFileSystem bool
+	// PoolPath names the pool that Root is in, if any. No other program writes to that file system, and its directories have distinct device numbers.
+	PoolPath string
 	// IsNew says that nothing was written to the mount yet.
 	IsNew bool
 	// WrapFlush, if set, is called with a descriptor of Root in place of each flush that has inodes to write.
@@ -58,7 +58,10 @@ type Flusher struct {
 	config FlusherConfig
 	group  *FlushGroup
 	// root has been open since the mount began or was recovered, so its syncfs reports every writeback error since then, once.
-	root *os.File
+	root     *os.File
+	openTime time.Time
+	// poolSyncs is nil outside a pool.
+	poolSyncs *poolSyncRecord
 	// dataLoss is the cause of the loss, or nil. isRecorded says that dataLossName has it.
 	dataLoss   atomic.Pointer[string]
 	isRecorded atomic.Bool
@@ -79,6 +82,8 @@ type inodeVersion struct {
 type FlushGroup struct {
 	mutex    sync.Mutex
 	flushers map[*Flusher]struct{}
+	// poolSyncs is indexed by FlusherConfig.PoolPath.
+	poolSyncs map[string]*poolSyncRecord
 
 	// clearMutex guards clearTimes, which has the last call of clearOldError that synced each device.
 	clearMutex sync.Mutex
@@ -98,15 +103,21 @@ func (g *FlushGroup) OpenFlusher(config FlusherConfig) (*Flusher, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("fcntl", err)
 	}
-	f.root = os.NewFile(uintptr(root), "flusher")
-	if config.IsNew && !config.OwnsFileSystem {
-		g.clearOldError(root)
+	f.root, f.openTime = os.NewFile(uintptr(root), "flusher"), time.Now()
+	if config.IsNew {
+		if config.PoolPath == "" {
+			g.clearOldError(root)
+		}
 		f.syncfsTime = time.Now()
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.flushers == nil {
-		g.flushers = map[*Flusher]struct{}{}
+		g.flushers, g.poolSyncs = map[*Flusher]struct{}{}, map[string]*poolSyncRecord{}
+	}
+	if config.PoolPath != "" {
+		f.poolSyncs = cmp.Or(g.poolSyncs[config.PoolPath], &poolSyncRecord{})
+		g.poolSyncs[config.PoolPath] = f.poolSyncs
 	}
 	g.flushers[f] = struct{}{}
 	return f, nil
@@ -136,13 +147,26 @@ func (g *FlushGroup) listFlushers() []*Flusher {
 	return slices.Collect(maps.Keys(g.flushers))
 }
 
-// Close syncs the shared file systems, records the result for each mount, and closes each Flusher.
+// Close syncs each file system, records a failure for each mount, and closes each Flusher.
 func (g *FlushGroup) Close() {
-	waitForNewerChangeTime(time.Now().UnixNano(), false) // A stamp covers only smaller ctimes, and changes in one clock tick share theirs.
-	for _, f := range g.listFlushers() {
-		if !f.config.OwnsFileSystem {
-			f.stampShutdown()
+	flushers := g.listFlushers()
+	oldestByFileSystem := map[string]*Flusher{} // Its syncfs reports every error that another's would.
+	syncfsTimes := map[string]time.Time{}
+	for _, f := range flushers {
+		var stat unix.Stat_t
+		_ = f.useRoot(func(root int) error { return unix.Fstat(root, &stat) }) // The descriptor is valid.
+		key := cmp.Or(f.config.PoolPath, fmt.Sprint(stat.Dev))
+		f.mutex.Lock()
+		if f.dataLoss.Load() == nil && (oldestByFileSystem[key] == nil || f.syncfsTime.Before(syncfsTimes[key])) {
+			oldestByFileSystem[key], syncfsTimes[key] = f, f.syncfsTime
 		}
+		f.mutex.Unlock()
+	}
+	for _, f := range oldestByFileSystem {
+		_ = f.SyncFileSystem() // CheckIntegrity reports it.
+	}
+	for _, f := range flushers {
+		_ = f.CheckIntegrity() // It stores a loss that a full disk had refused.
 		f.Close()
 	}
 }
@@ -151,11 +175,9 @@ func (g *FlushGroup) Close() {
 // any syncfs has reported an error, the kernel hides it from descriptors that are opened later, as by the next process.
 func (g *FlushGroup) syncSharedFileSystems() {
 	for _, f := range g.listFlushers() {
-		if !f.config.OwnsFileSystem {
-			f.mutex.Lock()
-			_ = f.syncFileSystem() // CheckIntegrity reports it.
-			f.mutex.Unlock()
-		}
+		f.mutex.Lock()
+		_ = f.syncFileSystem() // CheckIntegrity reports it.
+		f.mutex.Unlock()
 	}
 }
 
@@ -216,7 +238,9 @@ func (f *Flusher) syncFileSystem() error {
 		}
 		return f.CheckIntegrity()
 	})
-	f.syncfsTime = startTime
+	if f.syncfsTime = startTime; err == nil {
+		f.poolSyncs.addCleanInterval(f.openTime, startTime)
+	}
 	return err
 }
 
@@ -250,24 +274,47 @@ func (f *Flusher) flushPopulated(written []dirtyInode) error {
 	return err
 }
 
+// A runningFlush is shared by the copies of a capture. err is final once done is closed.
+type runningFlush struct {
+	done chan struct{}
+	err  error
+}
+
 // Flush returns once all that c saw, or a later change of it, is on disk. It must precede any record that c is saved.
 func (c *Capture) Flush(ctx context.Context) error {
+	c.StartFlush()
+	return c.WaitForFlush(ctx)
+}
+
+// StartFlush begins Flush. The flush may outlast c.
+func (c *Capture) StartFlush() {
 	f := c.scanner.Flusher
 	if f == nil {
-		return nil
+		return
 	}
-	result := make(chan error, 1)
+	flush, root := &runningFlush{done: make(chan struct{})}, c.root
+	c.flush = flush
 	go func() {
-		err := f.flushTree(c.root)
-		if f.dataLoss.Load() != nil {
+		defer close(flush.done)
+		if flush.err = f.flushTree(root); f.dataLoss.Load() != nil {
 			f.group.syncSharedFileSystems()
 		}
-		result <- err
 	}()
+}
+
+// WaitForFlush returns the result of the last StartFlush, or nil without one.
+func (c *Capture) WaitForFlush(ctx context.Context) error {
+	if c.flush == nil {
+		return nil
+	}
 	select {
-	case err := <-result:
-		return err
+	case <-c.flush.done:
 	case <-ctx.Done():
+	}
+	select {
+	case <-c.flush.done:
+		return c.flush.err
+	default:
 		return apierror.New(apierror.Busy, "the call ended while the mount's changes were being written to its disk")
 	}
 }
@@ -284,7 +331,7 @@ func (f *Flusher) flushTree(root *node) error {
 	var dirty []dirtyInode
 	inodeCount := f.listDirtyInodes(root, "", &dirty)
 	flush := func() error {
-		if f.config.OwnsFileSystem || len(dirty) > maxFlushedInodes || time.Since(f.syncfsTime) > maxSyncfsAge || !f.syncInodes(dirty) {
+		if len(dirty) > maxFlushedInodes || f.poolSyncs.needsSyncfs(f.syncfsTime, time.Now()) || !f.syncInodes(dirty) {
 			return f.syncFileSystem()
 		}
 		return nil

@@ -121,7 +121,7 @@ func RemoveTreeAsOwner(parent int, name string, identity Identity) (isRestricted
 	if err := unix.Chmod(GetDescriptorPath(handle), 0o700); err != nil {
 		return true, err
 	}
-	err = owner.run(func() error { return removeChildren(handle, ".") })
+	err = owner.run(func() error { return removeChildren(handle, ".", unlinkFile) })
 	if errors.Is(err, fs.ErrPermission) && identity.BirthNanos != 0 {
 		err = (&Scanner{ScannerConfig: ScannerConfig{Owner: owner}}).removeNewerChildren(handle, identity.BirthNanos)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/gitindex"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 )
 
 // GetFileClock returns a time in nanoseconds that no later change of a file precedes.
@@ -77,7 +78,7 @@ func (w *writer) showGitIndexes(ctx context.Context, root int, tree manifest.Tre
 		}
 		return w.spec.Base.ReadChunk(ctx, entry.GetChunk(index), buffer)
 	}}
-	second := time.Unix(0, GetFileClock()).Truncate(time.Second)
+	second := time.Unix(failpoint.Override[int64]("snapshot.git-clock-offset", 0), GetFileClock()).Truncate(time.Second)
 	for index := range tree.All() {
 		if !gitindex.IsIndex(tree, index) {
 			continue

@@ -31,8 +31,6 @@ var (
 // SpoolConfig says where an InstantMount keeps its copies of chunks.
 type SpoolConfig struct {
 	Directory string
-	// Guard is Backend.GuardAllocation.
-	Guard func(byteCount int64, allocate func() error) error
 }
 
 // An InstantMount is a Mount whose captures hold one instant of a run that goes on writing, as a crash would leave it.
@@ -127,10 +125,7 @@ func (s *spool) captureAndCopy(ctx context.Context, options CaptureOptions) (*Ca
 		})
 	}
 	if byteCount > 0 {
-		// The guard may hold a lock of all mounts, so it covers only the allocation. Not every file system has fallocate.
-		if err = s.Spool.Guard(byteCount, func() error { _ = unix.Fallocate(int(s.file.Fd()), 0, s.size, byteCount); return nil }); err == nil {
-			err = runWorkers(ctx, Credentials{}, copyFiles)
-		}
+		err = runWorkers(ctx, Credentials{}, copyFiles)
 	}
 	if err != nil {
 		capture.Close()

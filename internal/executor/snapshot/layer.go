@@ -3,7 +3,6 @@ package snapshot
 import (
 	"slices"
 
-	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
@@ -11,11 +10,6 @@ import (
 // directory that contains a change at any depth, its affected children in name
 // order. An Absent entry removes a path with all of its descendants. The root is "".
 type Layer map[string][]manifest.Entry
-
-// A TreePreparer is a Backend that can begin the work of Prepare before the tree's chunks have positions.
-type TreePreparer interface {
-	PrepareTree(workspaceID id.Workspace, tree manifest.Tree)
-}
 
 // NewLayer returns the layer that turns from into to, and its number of entries.
 func NewLayer(from, to manifest.Tree) (layer Layer, entryCount int) {

@@ -63,11 +63,32 @@ func (c *Capture) CountExemptFiles(base manifest.Tree, inherited ExemptFiles) Ex
 	return exempt
 }
 
-// CountMovedBytes returns the blocks of the files of changes that are moved files of base, or were exempt in the previous mount.
-// inherited is the part of exempt that base does not account for.
+// entryMetadataBytes is about what the inode and the name of one entry take in the pool.
+const entryMetadataBytes = 1 << 10
+
+// TransientBytesPerEntry bounds what the pool's quota counts for a new entry until the next transaction commit, beyond its data.
+const TransientBytesPerEntry = 128 << 10
+
+// countMovedEntries returns an upper bound: each move removes one path of base, and adds one.
+func countMovedEntries(base, tree manifest.Tree) int64 {
+	var removedCount, addedCount int64
+	for before, after := range manifest.Diff(base, tree) {
+		if !after.Exists() {
+			removedCount++
+		} else if !before.Exists() {
+			addedCount++
+		}
+	}
+	return min(removedCount, addedCount)
+}
+
+// CountMovedBytes returns the metadata of moved entries, and the blocks of the files of changes that are moved files of base,
+// or were exempt in the previous mount. inherited is the part of exempt that base does not account for.
 func CountMovedBytes(base manifest.Tree, changes []manifest.Entry, exempt ExemptFiles) (byteCount int64, inherited ExemptFiles) {
 	inherited = ExemptFiles{}
-	for key, group := range groupChangesByContent(base, base.Apply(changes)) {
+	tree := base.Apply(changes)
+	byteCount = countMovedEntries(base, tree) * entryMetadataBytes
+	for key, group := range groupChangesByContent(base, tree) {
 		count := min(max(group.removedCount, exempt[key]), int64(len(group.addedPaths)))
 		if count > group.removedCount {
 			inherited[key] = count

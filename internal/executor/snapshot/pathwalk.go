@@ -121,8 +121,11 @@ func (w *pathWalker) checkLink(name string) error {
 	}
 	directory := w.findMount(directories)
 	if directory == "" { // The mount may be another executor's.
-		if depth := slices.IndexFunc(w.descriptors, hasRootMark); depth >= 0 {
-			directory = directories[depth].Path
+		for depth, descriptor := range w.descriptors {
+			if hasRootMark(descriptor) || depth > 0 && hasMark(w.descriptors[depth-1], w.names[depth-1]) {
+				directory = directories[depth].Path
+				break
+			}
 		}
 	}
 	if directory == "" {

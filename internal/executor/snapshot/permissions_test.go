@@ -1,7 +1,9 @@
 package snapshot
 
 import (
-	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,16 +16,24 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestMain(m *testing.M) { testcluster.RunInMountNamespace(m) }
+func TestMain(m *testing.M) {
+	RunOpenerChild()
+	testcluster.RunInMountNamespace(m)
+}
 
-// openUnprivilegedScanner returns a scanner that adds permissions, as one without root does. The caller closes root.
-func openUnprivilegedScanner(t *testing.T, directory, stateDirectory string) (_ *Scanner, root *os.File) {
+// openUnprivilegedScanner returns a scanner that uses the opener, as one without root does.
+func openUnprivilegedScanner(t *testing.T, directory string) *Scanner {
 	root, err := os.Open(directory)
 	require.NoError(t, err)
-	scanner, err := NewScanner(ScannerConfig{Root: int(root.Fd()), StateDirectory: stateDirectory})
+	parent, err := os.Open(filepath.Dir(directory)) // RemoveTree crosses no mount, and the temporary directory may be one.
 	require.NoError(t, err)
-	scanner.mayChangeModes = true
-	return scanner, root
+	t.Cleanup(func() {
+		require.NoError(t, errors.Join(root.Close(), RemoveTree(int(parent.Fd()), filepath.Base(directory)), parent.Close()))
+	})
+	scanner, err := NewScanner(ScannerConfig{Root: int(root.Fd())})
+	require.NoError(t, err)
+	scanner.usesOpener = true
+	return scanner
 }
 
 func readMode(t *testing.T, path string) os.FileMode {
@@ -32,66 +42,38 @@ func readMode(t *testing.T, path string) os.FileMode {
 	return info.Mode().Perm()
 }
 
-func TestModeThatTheRunSetsDuringACaptureStays(t *testing.T) {
-	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(directory+"/file", nil, 0o200))
-	scanner, root := openUnprivilegedScanner(t, directory, t.TempDir())
-	defer root.Close()
-	file, restoreMode, err := scanner.openDenied(scanner.Root, "file", fileFlags, 0o400)
-	require.NoError(t, err)
-	defer unix.Close(file)
-	require.NoError(t, os.Chmod(directory+"/file", 0o644))
-	require.NoError(t, restoreMode())
-	require.EqualValues(t, 0o644, readMode(t, directory+"/file"))
-}
-
-func TestModeIsRestoredBeforeTheFileIsRead(t *testing.T) {
-	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(directory+"/file", []byte("content"), 0o600))
-	watcher, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
-	require.NoError(t, err)
-	defer unix.Close(watcher)
-	_, err = unix.InotifyAddWatch(watcher, directory+"/file", unix.IN_ATTRIB|unix.IN_ACCESS)
-	require.NoError(t, err)
-	require.NoError(t, os.Chmod(directory+"/file", 0o200))
-	scanner, root := openUnprivilegedScanner(t, directory, t.TempDir())
-	defer root.Close()
-	capture, err := scanner.Capture(t.Context(), CaptureOptions{SinglePass: true})
-	require.NoError(t, err)
-	defer capture.Close()
-
-	events := make([]byte, 4096)
-	length, err := unix.Read(watcher, events)
-	require.NoError(t, err)
-	const maskOffset = 4
-	require.EqualValues(t, unix.IN_ACCESS, binary.NativeEndian.Uint32(events[length-unix.SizeofInotifyEvent+maskOffset:]), "the last event")
-	require.EqualValues(t, 0o200, readMode(t, directory+"/file"))
-}
-
-func TestAddedPermissionDoesNotSurviveAPowerLoss(t *testing.T) {
+// A change of mode, however brief, would change the ctime.
+func TestDeniedFilesAreOpenedWithoutAChangeOfMode(t *testing.T) {
 	testcluster.RequirePrivilege(t)
-	const shutdownRequest, shutdownNoFlush = 0x8004587d, 2
-	image, directory := filepath.Join(t.TempDir(), "image"), t.TempDir()
-	testcluster.RunTool(t, "mkfs.ext4", "-q", image, "16M")
-	testcluster.RunTool(t, "mount", "-o", "loop", image, directory)
-	defer func() { require.NoError(t, testcluster.DetachMounts(directory)) }()
-	require.NoError(t, os.WriteFile(directory+"/file", nil, 0o200))
-	scanner, root := openUnprivilegedScanner(t, directory, directory+"/lost+found")
-	file, restoreMode, err := scanner.openDenied(scanner.Root, "file", fileFlags, 0o400)
-	require.NoError(t, err)
-	require.NoError(t, unix.Fsync(file)) // The kernel commits the journal every 5 s.
-	require.NoError(t, unix.IoctlSetPointerInt(scanner.Root, shutdownRequest, shutdownNoFlush))
-	require.Error(t, restoreMode())
-	require.NoError(t, unix.Close(file))
-	require.NoError(t, root.Close())
-
-	require.NoError(t, testcluster.DetachMounts(directory))
-	testcluster.WaitUntil(t, "the loop device is free", func() bool { return testcluster.RunTool(t, "losetup", "--associated", image) == "" })
-	testcluster.RunTool(t, "mount", "-o", "loop", image, directory)
-	scanner, root = openUnprivilegedScanner(t, directory, directory+"/lost+found")
-	defer root.Close()
-	require.NoError(t, scanner.RestoreModes())
-	require.EqualValues(t, 0o200, readMode(t, directory+"/file"))
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 50 {
+		directory := t.TempDir()
+		require.NoError(t, os.MkdirAll(directory+"/a/b", 0o700))
+		require.NoError(t, os.WriteFile(directory+"/a/b/file", []byte("content"), 0o600))
+		stats := map[string]unix.Stat_t{}
+		for _, path := range []string{"/a/b/file", "/a/b", "/a"} {
+			var stat unix.Stat_t
+			require.NoError(t, errors.Join(os.Chmod(directory+path, os.FileMode(random.IntN(8)<<6)), unix.Stat(directory+path, &stat)))
+			stats[path] = stat
+		}
+		scanner := openUnprivilegedScanner(t, directory)
+		require.NoError(t, runWithoutFileCapabilities(func() error {
+			if _, err := scanner.openPath(scanner.Root, "a/missing", fileFlags, 0); !errors.Is(err, unix.ENOENT) {
+				return fmt.Errorf("opening a missing file gave %v, expected ENOENT", err) //nolint:errorlint // It may be nil.
+			}
+			file, err := scanner.openPath(scanner.Root, "a/b/file", fileFlags, 0)
+			if err != nil {
+				return err
+			}
+			defer unix.Close(file)
+			return readChunkAt(file, 0, make([]byte, len("content")))
+		}))
+		for path, expected := range stats {
+			var stat unix.Stat_t
+			require.NoError(t, unix.Stat(directory+path, &stat))
+			require.Equal(t, []any{expected.Mode, expected.Ctim}, []any{stat.Mode, stat.Ctim}, path)
+		}
+	}
 }
 
 func TestUpdaterFindsTheUserOfAFileBelowADirectoryThatDeniesAccess(t *testing.T) {
@@ -101,17 +83,10 @@ func TestUpdaterFindsTheUserOfAFileBelowADirectoryThatDeniesAccess(t *testing.T)
 	require.NoError(t, err)
 	defer file.Close()
 	require.NoError(t, os.Chmod(directory+"/locked", 0o600))
-	defer func() { require.NoError(t, os.Chmod(directory+"/locked", 0o700)) }()
-	var owner Credentials
-	if os.Geteuid() == 0 {
-		owner = Credentials{UID: 54321, GID: 54321}
-		testcluster.RunTool(t, "chown", "-R", "54321:54321", directory)
-	}
-	scanner, root := openUnprivilegedScanner(t, directory, "")
-	defer root.Close()
+	scanner := openUnprivilegedScanner(t, directory)
 
 	updater, files := &Updater{site: UpdateSite{Published: scanner.Root}, scanner: scanner}, &usage.FileSet{}
-	require.NoError(t, owner.run(func() error { return updater.addFile(files, manifest.Entry{Path: "locked/file"}) }))
+	require.NoError(t, runWithoutFileCapabilities(func() error { return updater.addFile(files, manifest.Entry{Path: "locked/file"}) }))
 	require.ErrorContains(t, files.CheckProcesses([]int{os.Getpid()}), `"locked/file" is open`)
 	require.EqualValues(t, 0o600, readMode(t, directory+"/locked"))
 }

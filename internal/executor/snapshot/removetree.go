@@ -16,16 +16,34 @@ type treeRemoval struct {
 	top int
 	// pendingNames are the entries of top that are left.
 	pendingNames []string
+	unlink       unlinkFunc
 }
 
 // RemoveTree removes name and its descendants, whatever their modes. It does not enter other mounts.
-func RemoveTree(directory int, name string) error {
-	return removeEntry(directory, name, func() error { return removeChildren(directory, name) })
+func RemoveTree(directory int, name string) error { return removeTree(directory, name, unlinkFile) }
+
+// EraseTree is RemoveTree, but also frees the blocks of files that are still referenced. directory must be on a nodev mount.
+func EraseTree(directory int, name string) error {
+	return removeTree(directory, name, func(parent int, name string) error {
+		if file, err := openAt(parent, name, unix.O_WRONLY|unix.O_TRUNC|unix.O_NOFOLLOW|unix.O_NONBLOCK, unix.RESOLVE_NO_XDEV); err == nil {
+			unix.Close(file)
+		}
+		return unlinkFile(parent, name)
+	})
+}
+
+// An unlinkFunc fails with EISDIR for a directory.
+type unlinkFunc func(parent int, name string) error
+
+func unlinkFile(parent int, name string) error { return unix.Unlinkat(parent, name, 0) }
+
+func removeTree(directory int, name string, unlink unlinkFunc) error {
+	return removeEntry(directory, name, unlink, func() error { return removeChildren(directory, name, unlink) })
 }
 
 // removeEntry calls emptyDirectory if name is a directory.
-func removeEntry(directory int, name string, emptyDirectory func() error) error {
-	err := unix.Unlinkat(directory, name, 0)
+func removeEntry(directory int, name string, unlink unlinkFunc, emptyDirectory func() error) error {
+	err := unlink(directory, name)
 	if errors.Is(err, unix.EISDIR) {
 		if err = emptyDirectory(); err == nil {
 			err = unix.Unlinkat(directory, name, unix.AT_REMOVEDIR)
@@ -37,20 +55,20 @@ func removeEntry(directory int, name string, emptyDirectory func() error) error 
 	return err
 }
 
-func removeChildren(parent int, name string) error {
+func removeChildren(parent int, name string, unlink unlinkFunc) error {
 	top, names, err := openForRemoval(parent, name)
 	if top < 0 {
 		return err
 	}
 	defer unix.Close(top)
-	for r := (&treeRemoval{top, names}); len(r.pendingNames) > 0; r.pendingNames = r.pendingNames[1:] {
+	for r := (&treeRemoval{top, names, unlink}); len(r.pendingNames) > 0; r.pendingNames = r.pendingNames[1:] {
 		err = cmp.Or(err, r.removeDescendant(top, r.pendingNames[0], 1))
 	}
 	return err
 }
 
 func (r *treeRemoval) removeDescendant(parent int, name string, depth int) error {
-	return removeEntry(parent, name, func() error {
+	return removeEntry(parent, name, r.unlink, func() error {
 		directory, names, err := openForRemoval(parent, name)
 		if directory < 0 {
 			return err
@@ -78,9 +96,12 @@ func (r *treeRemoval) removeDescendant(parent int, name string, depth int) error
 func openForRemoval(parent int, name string) (directory int, names []string, err error) {
 	directory, err = openAt(parent, name, directoryFlags, unix.RESOLVE_NO_XDEV)
 	if errors.Is(err, unix.EACCES) {
-		var restoreMode func() error
-		if directory, restoreMode, err = openWithPermission(parent, name, directoryFlags, 0o700); err == nil {
-			_ = restoreMode() // The mode is set again below.
+		var handle int
+		if handle, err = openAt(parent, name, unix.O_PATH|unix.O_DIRECTORY, unix.RESOLVE_NO_XDEV); err == nil {
+			defer unix.Close(handle)
+			if err = unix.Chmod(GetDescriptorPath(handle), 0o700); err == nil {
+				directory, err = openAt(handle, ".", directoryFlags, 0)
+			}
 		}
 	}
 	if err != nil {

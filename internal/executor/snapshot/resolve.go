@@ -18,9 +18,8 @@ import (
 type resolver struct {
 	*workers
 	base, previousTree manifest.Tree
-	// saved and isMetadataScan are those of the CaptureOptions.
-	saved          *manifest.Tree
-	isMetadataScan bool
+	// saved is that of the CaptureOptions.
+	saved *manifest.Tree
 
 	mutex   sync.Mutex
 	changes []manifest.Entry
@@ -55,9 +54,6 @@ func (r *resolver) resolveRoot(root, previousRoot *node) (manifest.Tree, error) 
 	slices.SortFunc(r.changes, comparePaths)
 	slices.SortFunc(r.skipped, func(a, b Skipped) int { return strings.Compare(a.Path, b.Path) })
 	tree := r.previousTree.Apply(r.changes)
-	if r.isMetadataScan {
-		return tree, nil
-	}
 	return tree, manifest.ValidateTotals(int64(tree.Len()), tree.TotalBytes())
 }
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot/renames"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/metrics"
@@ -42,12 +43,6 @@ type ScannerConfig struct {
 	// ProbeDirectory is where Watch tests the kernel. No run may see it, and its mount must be attached:
 	// before Linux 6.15, an overlay takes no layer from a detached mount, such as Root's. Without it Watch does nothing.
 	ProbeDirectory string
-	// StateDirectory is the private directory of a copy.
-	StateDirectory string
-	// LossIntervals has the ctimes of the files whose unsynced writes may have been lost.
-	LossIntervals []LossInterval
-	// TornFilesDirectory is the private directory in which the marks and the confirmation of torn files are stored. It is empty for an import.
-	TornFilesDirectory string
 	// Owner is that of a copy. The Scanner reads no foreign entry that Owner may not.
 	Owner Credentials
 	// Flusher is nil for an import.
@@ -74,16 +69,12 @@ type Scanner struct {
 	tracksMappedWrites bool
 	// hidesMappings says that a file does not count as open once only a mapping holds it, as on overlayfs.
 	hidesMappings bool
-	// mayChangeModes lets an unprivileged executor read its own files that deny reading.
-	mayChangeModes bool
-	hashedBytes    atomic.Int64
-	// createdNanos is the result of GetFileClock in NewScanner.
-	createdNanos int64
+	// usesOpener lets an unprivileged executor read its own files that deny reading.
+	usesOpener  bool
+	hashedBytes atomic.Int64
 
-	// mutex guards the remaining fields and temporary mode changes.
+	// mutex guards the remaining fields.
 	mutex sync.Mutex
-	// torn has nil maps until loadTornState has read it.
-	torn  tornState
 	cache map[fileVersion]cachedFile
 	// previousTree is the tree of the last capture, or the base's. previousRoot has its nodes, if IsUpper is set.
 	previousTree manifest.Tree
@@ -92,13 +83,15 @@ type Scanner struct {
 	nodeCount int64
 	// watcher is nil until Watch has use for one.
 	watcher *watcher
+	// renames is nil unless RecordRenames has succeeded.
+	renames *renames.Record
 }
 
 // cachedFile is what a pass read from a file.
 type cachedFile struct {
 	chunks     []chunk.Hash
 	attributes unsavedAttributes
-	fileID     DirectoryID
+	inodeID    DirectoryID
 	// importPath is the file's path in an import, whose file system may give several files one inode number.
 	importPath string
 }
@@ -114,10 +107,9 @@ func NewScanner(config ScannerConfig) (*Scanner, error) {
 		return nil, os.NewSyscallError("fstat", err)
 	}
 	s := &Scanner{ScannerConfig: config, device: stat.Dev, isMultigrain: hasMultigrainTimestamps(config.Root), cache: map[fileVersion]cachedFile{}}
-	s.createdNanos = GetFileClock()
 	s.tracksMappedWrites = config.Base == nil || tracksMappedWrites(config.Root)
 	if config.Base != nil {
-		s.baseTree, s.resolveFlags, s.mayChangeModes = config.Base.Tree(), unix.RESOLVE_NO_XDEV, os.Geteuid() != 0
+		s.baseTree, s.resolveFlags, s.usesOpener = config.Base.Tree(), unix.RESOLVE_NO_XDEV, os.Geteuid() != 0
 		var fileSystem unix.Statfs_t
 		s.hidesMappings = unix.Fstatfs(config.Root, &fileSystem) == nil && fileSystem.Type == unix.OVERLAYFS_SUPER_MAGIC
 	}
@@ -204,6 +196,7 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 		tree, err := r.resolveRoot(root, s.previousRoot)
 		return r, tree, err
 	}
+	renamePosition := s.renames.GetPosition()
 	root, isHashed, err := s.walk(w, options, s.previousRoot, maxUncheckedHashBytes)
 	if err == nil && !isHashed {
 		if _, _, err = resolve(root); err == nil {
@@ -222,10 +215,6 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 		return nil, err
 	}
 	resolver, tree, err := resolve(root)
-	var tornPaths []string
-	if err == nil {
-		tornPaths, err = s.findTornFiles(root, tree, options)
-	}
 	if err == nil && !options.AllowOpenFiles && !options.SinglePass {
 		err = s.checkClosed(w, first, root, tree, options)
 	}
@@ -240,7 +229,8 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 		return nil, os.NewSyscallError("fcntl", err)
 	}
 	return &Capture{
-		Tree: tree, Skipped: addFlattened(resolver.skipped, root), Selection: options.Selection, TornPaths: tornPaths,
+		Tree: tree, Skipped: addFlattened(resolver.skipped, root), Selection: options.Selection,
+		Included: options.Included, renames: s.renames, renamePosition: renamePosition,
 		scanner: s, root: root, views: new(sync.Map), directory: os.NewFile(uintptr(directory), "capture"),
 	}, nil
 }
@@ -270,7 +260,7 @@ func (s *Scanner) addToCache(n *node, importPath string, includeCached bool) {
 		return
 	}
 	if n.isCacheable || n.isCached && includeCached {
-		s.cache[n.version] = cachedFile{n.chunks, n.attributes, n.fileID, importPath}
+		s.cache[n.version] = cachedFile{n.chunks, n.attributes, n.inodeID, importPath}
 	}
 	for index := range n.children {
 		childPath := ""
@@ -288,27 +278,30 @@ func (s *Scanner) checkClosed(w *workers, first, root *node, tree manifest.Tree,
 		saved = &s.baseTree
 	}
 	var paths []string
+	var nodes []*node
+	findNode, findHashedNode := root.memoizeDescendants(), first.memoizeDescendants()
 	for before, after := range manifest.Diff(*saved, tree) {
-		if after.Kind == manifest.File && !before.HasSameContent(after) && (options.Selection == nil || options.Selection.Contains(after.Path)) {
-			paths = append(paths, after.Path)
+		if after.Kind != manifest.File || before.HasSameContent(after) || options.Selection != nil && !options.Selection.Contains(after.Path) {
+			continue
+		}
+		n := findNode(after.Path)
+		if !n.hasLocalData() || n.watch != nil {
+			continue
+		}
+		// A file that was closed when this capture hashed it needs no second check.
+		if hashed := findHashedNode(after.Path); !n.isCached || !hashed.isCacheable || hashed.watch != nil {
+			paths, nodes = append(paths, after.Path), append(nodes, n)
 		}
 	}
 	return w.forEach(len(paths), func(index int) error {
-		n := root.findDescendant(paths[index])
-		if !n.hasLocalData() || n.watch != nil {
-			return nil
-		}
-		// A file that was closed when this capture hashed it needs no second check.
-		if hashed := first.findDescendant(paths[index]); n.isCached && hashed.isCacheable && hashed.watch == nil {
-			return nil
-		}
+		n := nodes[index]
 		if n.openCheckErr != nil {
 			return apierror.New(apierror.PermissionDenied, "cannot tell whether %q is open for writing: %w; --allow-open-files saves it as it is",
 				paths[index], n.openCheckErr)
 		}
 		isOpen := n.isOpen
 		// A cached file had this content while it was closed, so a failure to open it now does no harm.
-		if file, err := openAt(s.Root, paths[index], fileFlags, s.resolveFlags); err == nil {
+		if file, err := s.openPath(s.Root, paths[index], fileFlags, s.resolveFlags); err == nil {
 			isOpenNow, _ := CheckOpenForWriting(file, n.version.inode)
 			isOpen = isOpen || isOpenNow
 			unix.Close(file)

@@ -9,7 +9,9 @@ package snapshot
 import (
 	"context"
 	"os"
+	"time"
 
+	"github.com/quillfern/snapws/internal/executor/snapshot/reads"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -30,7 +32,9 @@ type Segments interface {
 // Base is a generation whose chunks have positions in the cache. Its methods are safe for concurrent use.
 type Base interface {
 	Segments
+	// WorkspaceID is that of the root for a fork, and ForkID is zero for any other workspace.
 	WorkspaceID() id.Workspace
+	ForkID() id.Workspace
 	Tree() manifest.Tree
 	// FindTree returns another manifest of the workspace, if it is still cached.
 	FindTree(digest manifest.Digest) (manifest.Tree, bool)
@@ -59,24 +63,22 @@ type Spec struct {
 	HasDeadLower bool
 	// UID and GID own every file. The root has mode 0700, which keeps other users out.
 	UID, GID uint32
-	// SizeLimit bounds the bytes that the run may write, unless it is 0. It needs a backend whose PrepareSizeLimits succeeds.
+	// SizeLimit bounds the bytes that the run may write, unless it is 0. It needs a backend with Traits.EnforcesSizeLimits.
 	SizeLimit int64
 	// IsUpdatable prepares the mount for OpenUpdater. ExemptBytes is what its updates have added, beyond SizeLimit.
 	IsUpdatable bool
 	ExemptBytes int64
 	// BeforeCopy, if set, is told the empty directory that a backend fills and then renames to Target. Unlike a mount, that shows in every namespace.
 	BeforeCopy func(directory string)
+	// BeforePublish, if set, is told the root and the layers of a new overlay, which has its Changes, and which no process can reach yet.
+	BeforePublish func(root int, layers reads.Layers)
 	// Caller must be permitted to use Target.
 	Caller Credentials
-	// SavedTrees has CaptureOptions.Saved, and what a pending commit may turn it into. Recover needs them to mark the files that a power loss may have torn.
-	SavedTrees []manifest.Tree
 
 	// Changes are applied on top of Base before the mount is published.
 	Changes []manifest.Entry
 	// Layouts keeps the files of Changes as small as they were in another mount. Only a backend with size limits uses it.
 	Layouts []*pb.FileLayout
-	// TornPaths are files that need their own inodes and data, also if they equal those of Base, so that Capture.MarkTornFiles can mark them.
-	TornPaths []string
 	// ReadChunk supplies the content of the files in Changes.
 	ReadChunk ChunkReader
 	// Replaces is the mount that now occupies Target, or nil. Mount then fails as
@@ -88,18 +90,30 @@ type Spec struct {
 }
 
 // HasChanges reports whether the mount starts with files of its own.
-func (s Spec) HasChanges() bool { return len(s.Changes)+len(s.TornPaths) > 0 }
+func (s Spec) HasChanges() bool { return len(s.Changes) > 0 }
+
+// Traits are the properties of a Backend on which its caller's behavior depends.
+type Traits struct {
+	// CopiesFiles says that a mount holds every file itself, outside the data directory. So it needs all content at once, and no cache afterwards.
+	CopiesFiles bool
+	// UsesLoopDevices says that the kernel reads segments through loop devices, which makes first reads slower.
+	UsesLoopDevices bool
+	// EnforcesSizeLimits says that Spec.SizeLimit has an effect.
+	EnforcesSizeLimits bool
+	// SwitchesVirtualFiles says that the kernel reads each virtual file through a loop device, which can switch to the complete file.
+	SwitchesVirtualFiles bool
+}
 
 // Backend creates mounts. The caller serializes the calls that concern one target.
 type Backend interface {
 	Name() string
+	GetTraits() Traits
+	// PrepareTree begins the work of Prepare before the tree's chunks have positions. It is optional.
+	PrepareTree(workspaceID id.Workspace, tree manifest.Tree)
 	// Prepare does in advance what the mounts of base share. It is optional.
 	Prepare(base Base)
-	// PrepareSizeLimits returns why Spec.SizeLimit cannot be enforced. Otherwise it makes mounts with defaultSizeLimit fast.
-	PrepareSizeLimits(defaultSizeLimit int64) error
-	// GuardAllocation calls allocate, which takes byteCount bytes of the data directory's file system.
-	// It returns ENOSPC instead if that could cost a run the writes that were already accepted.
-	GuardAllocation(byteCount int64, allocate func() error) error
+	// EraseFreedBlocks returns nil once the backend's own files have no content of the mounts that had ended before the call.
+	EraseFreedBlocks() error
 	// Mount publishes the snapshot atomically. A failure leaves nothing at the target.
 	Mount(ctx context.Context, spec Spec) (Mount, error)
 	// Recover resumes a mount of an earlier process, with its changes, also after
@@ -115,6 +129,10 @@ type Backend interface {
 	Discard(mountID id.Mount, target string) error
 	// RetireSegment drops the cached layers that read from a segment.
 	RetireSegment(segmentPath string)
+	// DropLayers drops the cached layers of a workspace, which have the names and link targets of its earlier generations.
+	DropLayers(workspaceID id.Workspace)
+	// ListKeptDirectories returns the directories of ended mounts that still have files.
+	ListKeptDirectories() ([]KeptDirectory, error)
 	// Close stops the background work. Mounts stay in place.
 	Close() error
 }
@@ -125,8 +143,18 @@ type Mount interface {
 	Capture(ctx context.Context, options CaptureOptions) (*Capture, error)
 	// CheckIntegrity returns the error that every capture gives after the mount has lost a write. It may be called concurrently, and after Unmount.
 	CheckIntegrity() error
+	// GetAttachments returns the results of GetAttachment for the mount's changes, at its creation and now. initial is "" if it is unknown.
+	// If they differ, writes that were not synced may be lost.
+	GetAttachments() (initial, current string)
+	// HasChangeBetween reports whether a mount that reads from segments has a path that was last changed after start and before end.
+	HasChangeBetween(start, end time.Time) (bool, error)
+	// GetScanner returns the scanner of the mount's changes, which is valid until Unmount. It is nil if a scan costs more than the run has written.
+	GetScanner() *Scanner
 	// OwnsDirectory reports whether a directory is the mount's root, or is known to lie below it. It may be called concurrently, and after Unmount.
 	OwnsDirectory(directory FileID) bool
+	// RecordRenames starts the record that Capture.FindMoves reads, or extends it to the directories that an Updater added.
+	// hasGap says that the run may have renamed files before the first call.
+	RecordRenames(hasGap bool)
 	// OpenUpdater returns what changes the files in place, if Spec.IsUpdatable. The caller closes it before Unmount.
 	OpenUpdater() (*Updater, error)
 	// Unmount ends the mount, or returns busy while a process or sandbox uses it.
@@ -153,24 +181,15 @@ type CaptureOptions struct {
 	// Exclude is called concurrently for paths that the base lacks. If it returns
 	// true, the path is not read, and is listed in Skipped instead of Tree.
 	Exclude func(path string, isDirectory bool) bool
+	// Included, unless it is nil, has the paths to which the caller applies no exclude rule.
+	Included Selection
 	// AllowOpenFiles captures files that are open for writing as they are.
 	AllowOpenFiles bool
-	// AllowTornFiles lists the files that a power loss may have left incomplete in Capture.TornPaths, instead of failing with base_damaged.
-	AllowTornFiles bool
-	// ConfirmTornFiles makes this capture and all later ones take those files as they are.
-	ConfirmTornFiles bool
-	// RefuseTornFiles makes a SinglePass capture check for them too.
-	RefuseTornFiles bool
 	// SinglePass gives up atomicity, so that a running writer does not make the
 	// capture busy. The result is fit for display, not for a commit.
 	SinglePass bool
 	// Selection, unless it is nil, limits atomicity and the check for open files to some paths.
 	Selection Selection
-
-	// isMetadataScan is set by ScanMetadata, whose files do not count against the size limit.
-	isMetadataScan bool
-	// onEntryError, unless it is nil, receives the error of each entry that cannot be captured, which is then skipped. It is called concurrently.
-	onEntryError func(error)
 }
 
 // Skipped is a path that a capture left out, wholly or in part.

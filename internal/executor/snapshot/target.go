@@ -5,12 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/executor/runguard"
 )
 
 // Target is the path of a mount, held by its parent so that later changes to the path have no effect.
@@ -46,11 +44,7 @@ func openDirectoryPath(path string, create bool) (int, error) {
 		return -1, err
 	}
 	defer unix.Close(parent)
-	name, mode := filepath.Base(path), uint32(0o755)
-	if strings.HasPrefix(name, runguard.ParentPrefix) {
-		mode = 0o700 // A run that timed out has removed this directory, and later runs refuse one that other users can access.
-	}
-	if err := unix.Mkdirat(parent, name, mode); err != nil && !errors.Is(err, unix.EEXIST) {
+	if err := unix.Mkdirat(parent, filepath.Base(path), 0o755); err != nil && !errors.Is(err, unix.EEXIST) {
 		return -1, err
 	}
 	return openAt(parent, filepath.Base(path), unix.O_PATH|unix.O_DIRECTORY, 0)

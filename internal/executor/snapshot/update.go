@@ -16,6 +16,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -35,10 +36,8 @@ type UpdateSite struct {
 	Name   string
 	// Upper is the upper directory of an overlay, and otherwise -1.
 	Upper int
-	// SetExemptBytes raises the mount's size limit by byteCount. It is nil for a mount without a volume.
+	// SetExemptBytes raises the mount's size limit by byteCount. It is nil for a mount without one.
 	SetExemptBytes func(byteCount int64) error
-	// OrdersData says that the file system persists a file's data, once its writeback has started, before any later rename.
-	OrdersData bool
 }
 
 // An Updater changes the files of a published mount in place, so that a crash leaves all of the change or none.
@@ -176,6 +175,7 @@ func (u *Updater) Discard(exemptBytes int64) (err error) {
 }
 
 func (u *Updater) setExemptBytes(byteCount int64) error {
+	failpoint.Reach("liverebase.step")
 	if u.site.SetExemptBytes == nil {
 		return nil
 	}
@@ -247,6 +247,7 @@ func (u *Updater) countTouchedPaths() int {
 
 // Sync makes an applied update durable.
 func (u *Updater) Sync() error {
+	failpoint.Reach("liverebase.step")
 	return os.NewSyscallError("sync the journal", unix.Fsync(u.directory))
 }
 
@@ -289,6 +290,7 @@ func (u *Updater) readJournal(name string) error {
 
 // finish executes the steps. After a crash, frozenNanos is when they began.
 func (u *Updater) finish(frozenNanos *int64) error {
+	failpoint.Reach("liverebase.step")
 	err := u.executeSteps(frozenNanos)
 	if u.site.Upper >= 0 {
 		err = errors.Join(err, RemoveTree(u.site.Root, u.stageName))

@@ -16,6 +16,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/gitindex"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -51,7 +52,7 @@ type stager struct {
 	steps []*pb.UpdateStep
 	// staged has the topmost new entries, each named by its index.
 	staged []manifest.Entry
-	// stagedBytes is the size of the new entries, and addedBytes what the mount's changes will have gained.
+	// stagedBytes is what the new entries take while they are written, and addedBytes what the mount's changes will have gained.
 	stagedBytes, addedBytes int64
 	// hasConflictingTimes is nil until needsOwnInode has called findConflictingTimes.
 	hasConflictingTimes map[uint64]bool
@@ -109,12 +110,12 @@ func (u *Updater) getJournalBytes() int64 { return int64(proto.Size(u.journal)) 
 
 // getWorkingBytes bounds what an update needs, until it is applied, beyond the journal's exempt bytes.
 func (u *Updater) getWorkingBytes() int64 {
-	return max(u.stagedBytes, 0) + u.getJournalBytes() + 2*blockSize*int64(u.countTouchedPaths()+8)
+	return max(u.stagedBytes, 0) + u.getJournalBytes() + TransientBytesPerEntry*int64(u.countTouchedPaths()+8)
 }
 
-// countBlockBytes gives every entry a block, which also stands for its inode.
+// countBlockBytes gives every entry at least a block.
 func countBlockBytes(entry manifest.Entry) int64 {
-	return max((entry.Size+blockSize-1)&^(blockSize-1), blockSize)
+	return max((entry.Size+blockSize-1)&^(blockSize-1)+entryMetadataBytes, blockSize)
 }
 
 // addDirectory adds the steps for a directory that stays, and for its descendants.
@@ -200,7 +201,7 @@ func (s *stager) addReplacement(replaced, entry manifest.Entry) {
 		if !s.From.Get(added.Path).Exists() {
 			byteCount += 2 * int64(directoryEntryBytes+len(name)) // A directory's blocks are at least half full.
 		}
-		s.stagedBytes, s.addedBytes = s.stagedBytes+byteCount, s.addedBytes+byteCount
+		s.stagedBytes, s.addedBytes = s.stagedBytes+byteCount+TransientBytesPerEntry, s.addedBytes+byteCount
 	}
 	s.steps, s.staged = append(s.steps, newStep(entry, strconv.Itoa(len(s.staged)))), append(s.staged, entry)
 }
@@ -221,6 +222,7 @@ func newStep(entry manifest.Entry, stagedName string) *pb.UpdateStep {
 }
 
 func (s *stager) writeFiles(ctx context.Context, stage int) error {
+	failpoint.Reach("liverebase.step")
 	w := &writer{
 		spec: Spec{Base: s.Base, ReadChunk: s.ReadChunk, UID: s.UID, GID: s.GID}, layer: s.layer, segments: map[string]*os.File{}, onStaged: s.startSync,
 		needsChown: int(s.UID) != os.Geteuid() || int(s.GID) != os.Getegid(),
@@ -273,11 +275,9 @@ func (s *stager) listDirectoryIDs(stage int) map[string]DirectoryID {
 	return directoryIDs
 }
 
-// startSync starts to write a file or directory to the disk. Unless that suffices, it keeps it for writeJournal.
+// startSync starts to write a file or directory to the disk, and keeps it for writeJournal.
 func (s *stager) startSync(descriptor int) {
-	if unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE) == nil && s.site.OrdersData {
-		return
-	}
+	_ = unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE) // The sync reports a failure.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.needsSyncfs = s.needsSyncfs || len(s.unsynced) == maxSyncedFiles; s.needsSyncfs {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -38,6 +39,7 @@ func (e *stepExecutor) inParent(step *pb.UpdateStep, function func(parent int, n
 }
 
 func (e *stepExecutor) executeStep(parent int, name string, step *pb.UpdateStep) error {
+	failpoint.Reach("liverebase.step")
 	entry, stagedName := step.GetEntry(), step.GetStagedName()
 	var stat unix.Stat_t
 	switch {
@@ -100,6 +102,7 @@ func checkNotWrittenSince(parent int, name string, frozenNanos int64) error {
 
 // finishDirectory sets a directory's mode, and its time, which never goes back: programs cache a directory's entries by it.
 func (e *stepExecutor) finishDirectory(parent int, name string, step *pb.UpdateStep) error {
+	failpoint.Reach("liverebase.step")
 	entry := step.GetEntry()
 	var stat unix.Stat_t
 	err := unix.Fstatat(parent, name, &stat, unix.AT_SYMLINK_NOFOLLOW)

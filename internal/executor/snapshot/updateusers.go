@@ -9,6 +9,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot/usage"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -25,6 +26,7 @@ func (u *Updater) listVanishing(tree manifest.Tree) (entries []manifest.Entry) {
 // CheckDirectoriesUnused returns busy if any process of the machine uses a directory of tree that would vanish.
 // That is too slow for a frozen run, and covers the processes outside its cgroup, which CheckUnused finds only by their open files.
 func (u *Updater) CheckDirectoriesUnused(tree manifest.Tree) error {
+	failpoint.Reach("liverebase.step")
 	var files usage.FileSet
 	for _, entry := range u.listVanishing(tree) {
 		if entry.Kind == manifest.Directory {
@@ -39,6 +41,7 @@ func (u *Updater) CheckDirectoriesUnused(tree manifest.Tree) error {
 // CheckUnused returns busy if an entry of tree that would vanish, or one of dependentFiles, is open,
 // or is mapped by one of the frozen processes or their working directory.
 func (u *Updater) CheckUnused(tree manifest.Tree, dependentFiles []manifest.Entry, processIDs []int) error {
+	failpoint.Reach("liverebase.step")
 	var files usage.FileSet
 	entries := append(u.listVanishing(tree), dependentFiles...)
 	for _, entry := range entries {
@@ -75,7 +78,7 @@ func (u *Updater) addFile(files *usage.FileSet, entry manifest.Entry) error {
 
 // isOpen asks for a write lease, which the kernel refuses if any other descriptor is open on the file. Without leases it returns false.
 func (u *Updater) isOpen(path string) bool {
-	file, err := openAt(u.site.Published, path, fileFlags, unix.RESOLVE_NO_XDEV)
+	file, err := u.scanner.openPath(u.site.Published, path, fileFlags, unix.RESOLVE_NO_XDEV)
 	if err != nil {
 		return false
 	}

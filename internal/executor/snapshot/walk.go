@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -21,13 +20,13 @@ import (
 type node struct {
 	name    string
 	version fileVersion
+	// inodeID is the result of getFileID for a mount's file or directory, or 0.
+	inodeID DirectoryID
 	// kind is Absent for a whiteout and for a skipped path.
 	kind       manifest.Kind
 	skipReason string
 	chunks     []chunk.Hash
 	target     string
-	// fileID is that of a mount's regular file. It is 0 for one that is still as the executor wrote it.
-	fileID DirectoryID
 	// children is sorted by name.
 	children []node
 	// isOpen marks a file that was open for writing when it was hashed.
@@ -64,6 +63,23 @@ func (n *node) findDescendant(path string) *node {
 		}
 	}
 	return n
+}
+
+// memoizeDescendants returns findDescendant for many paths. It looks up each directory once. It is not safe for concurrent use.
+func (n *node) memoizeDescendants() (find func(path string) *node) {
+	directories := map[string]*node{"": n}
+	return func(path string) *node {
+		parentPath, name := manifest.SplitPath(path)
+		parent, isKnown := directories[parentPath]
+		if !isKnown {
+			parent = find(parentPath)
+			directories[parentPath] = parent
+		}
+		if parent == nil {
+			return nil
+		}
+		return parent.findChild(name)
+	}
 }
 
 // hasLocalData reports whether the node is a file whose content is in the scanned directory.
@@ -119,11 +135,10 @@ func (w *walker) walkNode(parent int, name, path string, n, previous *node) erro
 		err = w.readNode(parent, name, path, n, previous)
 	}
 	errno, isErrno := err.(unix.Errno) //nolint:errorlint // A wrapped errno comes from a descendant, and is already classified.
+	_, isDenied := err.(deniedError)   //nolint:errorlint // Likewise.
 	switch {
-	case err != nil && path != "" && w.options.onEntryError != nil && w.ctx.Err() == nil && !w.isReplacementError(errno):
-		w.options.onEntryError(NewPathError("read", path, err))
-		*n = node{name: n.name, skipReason: "unreadable"}
-		return nil
+	case isDenied:
+		return NewPathError("read", path, err)
 	case !isErrno && !errors.Is(err, io.ErrUnexpectedEOF):
 		return err
 	case isErrno && errno == unix.EXDEV:
@@ -150,7 +165,9 @@ var specialFileReasons = map[uint32]string{unix.S_IFSOCK: "socket", unix.S_IFIFO
 
 func (w *walker) readNode(parent int, name, path string, n, previous *node) error {
 	var stat unix.Stat_t
-	if err := unix.Fstatat(parent, name, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+	if err := w.examineEntry(parent, name, func(directory int, name string) error {
+		return unix.Fstatat(directory, name, &stat, unix.AT_SYMLINK_NOFOLLOW|unix.AT_EMPTY_PATH)
+	}); err != nil {
 		return err
 	}
 	fileType := stat.Mode & unix.S_IFMT
@@ -158,7 +175,7 @@ func (w *walker) readNode(parent int, name, path string, n, previous *node) erro
 	case w.IsUpper && fileType == unix.S_IFCHR && stat.Rdev == 0:
 		return nil
 	case w.options.Exclude != nil && path != "" && !w.baseTree.Get(path).Exists() && w.options.Exclude(path, fileType == unix.S_IFDIR):
-		n.skipReason = "excluded"
+		n.skipReason = ReasonExcluded
 		return nil
 	case len(path) > manifest.MaxPathBytes:
 		return manifest.ValidatePath(path)
@@ -170,11 +187,11 @@ func (w *walker) readNode(parent int, name, path string, n, previous *node) erro
 		return nil
 	}
 	if fileType == unix.S_IFREG {
-		if err := manifest.ValidateTotals(0, w.byteCount.Add(stat.Size)); err != nil && !w.options.isMetadataScan {
+		if err := manifest.ValidateTotals(0, w.byteCount.Add(stat.Size)); err != nil {
 			return err
 		}
 		if cached, ok := w.cache[n.version]; ok && w.tracksMappedWrites && (w.Base != nil || cached.importPath == path) {
-			n.kind, n.isCached, n.chunks, n.attributes, n.fileID = manifest.File, true, cached.chunks, cached.attributes, cached.fileID
+			n.kind, n.isCached, n.chunks, n.attributes, n.inodeID = manifest.File, true, cached.chunks, cached.attributes, cached.inodeID
 			return nil
 		}
 		if w.isBackground && !isQuiescent(n.version) {
@@ -186,17 +203,13 @@ func (w *walker) readNode(parent int, name, path string, n, previous *node) erro
 	switch fileType {
 	case unix.S_IFDIR:
 		n.kind = manifest.Directory
-		return w.withOpenNode(parent, name, path, n, directoryFlags, 0o500, func(directory int, _ func() error) error {
-			return w.readDirectory(directory, path, n, previous)
-		})
+		return w.withOpenNode(parent, name, path, directoryFlags, func(directory int) error { return w.readDirectory(directory, path, n, previous) })
 	case unix.S_IFREG:
 		n.kind = manifest.File
-		return w.withOpenNode(parent, name, path, n, fileFlags, 0o400, func(file int, restoreMode func() error) error {
-			return w.readFile(file, path, n, restoreMode)
-		})
+		return w.withOpenNode(parent, name, path, fileFlags, func(file int) error { return w.readFile(file, path, n) })
 	case unix.S_IFLNK:
 		n.kind = manifest.Symlink
-		return readLink(parent, name, n)
+		return w.examineEntry(parent, name, func(directory int, name string) error { return readLink(directory, name, n) })
 	default:
 		n.skipReason = specialFileReasons[fileType]
 		return nil
@@ -210,36 +223,25 @@ func readLink(parent int, name string, n *node) error {
 	return err
 }
 
-// A nodeReader may call restoreMode once it no longer needs the permission for which descriptor was opened.
-type nodeReader func(descriptor int, restoreMode func() error) error
-
-// withOpenNode calls function with a descriptor of n.
-func (w *walker) withOpenNode(parent int, name, path string, n *node, flags int, permission uint32, function nodeReader) (err error) {
-	var descriptor int
-	restoreMode := func() error { return nil }
-	if w.mayChangeModes && n.version.mode&permission != permission {
-		if descriptor, restoreMode, err = w.openDenied(parent, path, flags, permission); err != nil {
-			return err
-		}
-		// Changing the mode changes the ctime, so only the content can tell whether two passes agree.
-		n.version.changedNanos = 0
-	} else if descriptor, err = openAt(parent, name, flags, w.resolveFlags); err != nil {
+// withOpenNode calls function with a descriptor of name in parent.
+func (w *walker) withOpenNode(parent int, name, path string, flags int, function func(descriptor int) error) error {
+	descriptor, err := w.openPath(parent, name, flags, w.resolveFlags)
+	if err != nil {
 		return err
 	}
 	defer unix.Close(descriptor)
-	defer func() { err = cmp.Or(err, restoreMode()) }()
 	if err := w.checkReadable(descriptor, path); err != nil {
 		return err
 	}
-	return function(descriptor, restoreMode)
+	return function(descriptor)
 }
 
 func (w *walker) readDirectory(directory int, path string, n, previous *node) error {
 	// An unchanged ctime means unchanged names and attributes.
-	isUnchanged := previous != nil && previous.version == n.version && n.version.changedNanos != 0
+	isUnchanged := previous != nil && previous.version == n.version
 	if isUnchanged {
 		n.children, n.redirect, n.isOpaque = make([]node, len(previous.children)), previous.redirect, previous.isOpaque
-		n.attributes = previous.attributes
+		n.attributes, n.inodeID = previous.attributes, previous.inodeID
 		for index := range n.children {
 			n.children[index].name = previous.children[index].name
 		}
@@ -271,6 +273,8 @@ func (w *walker) readDirectory(directory int, path string, n, previous *node) er
 }
 
 func (w *walker) listDirectory(directory int, n *node) error {
+	w.renames.AddDirectory(directory)
+	w.readInodeID(directory, n)
 	names, err := readNames(directory)
 	if err != nil {
 		return err
@@ -285,12 +289,20 @@ func (w *walker) listDirectory(directory int, n *node) error {
 	return w.readOverlayAttributes(directory, n)
 }
 
-func (w *walker) readFile(file int, path string, n *node, restoreMode func() error) (err error) {
+// readInodeID spares a commit the opening of each path that it saves.
+func (w *walker) readInodeID(descriptor int, n *node) {
+	if w.Base == nil {
+		return
+	}
+	if identity, err := GetIdentity(descriptor, ""); err == nil && identity.Inode == n.version.inode && identity.BirthNanos <= n.version.changedNanos {
+		n.inodeID = identity.getDirectoryID()
+	}
+}
+
+func (w *walker) readFile(file int, path string, n *node) (err error) {
+	w.readInodeID(file, n)
 	if n.attributes, err = readUnsavedAttributes(file, w.IsUpper); err != nil {
 		return err
-	}
-	if w.Base != nil {
-		n.fileID = getFileID(file)
 	}
 	if err := w.readOverlayAttributes(file, n); err != nil || n.isMetacopy {
 		return err
@@ -311,14 +323,7 @@ func (w *walker) readFile(file int, path string, n *node, restoreMode func() err
 		*n = node{name: n.name, skipReason: reasonBeingWritten}
 		return nil
 	}
-	// Hashing can take long, and a chmod of the run to the present mode would be undone after it.
-	if err := restoreMode(); err != nil {
-		return err
-	}
 	n.isOpen = n.isOpen || w.isMapped(n)
-	if w.options.isMetadataScan {
-		n.version.size = min(n.version.size, MaxScannedSize)
-	}
 	entry := manifest.Entry{Size: n.version.size, Chunks: make([]chunk.Hash, chunk.Count(n.version.size))}
 	if n.chunks = entry.Chunks; n.isOpen && w.options.isIgnored(path) || w.hashBudget.Add(-entry.Size) < 0 {
 		return nil
@@ -347,7 +352,7 @@ func (w *walker) readFile(file int, path string, n *node, restoreMode func() err
 	}
 	// An import's cache serves only its second pass, and an import takes open files as they are.
 	isClosed := !n.isOpen && (n.openCheckErr == nil || w.Base == nil)
-	n.isCacheable = err == nil && isClosed && n.version.changedNanos != 0 && !w.mayBeMapped(n) && !isReplaced
+	n.isCacheable = err == nil && isClosed && !w.mayBeMapped(n) && !isReplaced
 	return err
 }
 

@@ -46,25 +46,7 @@ type writer struct {
 // WriteChanges applies spec.Changes to root, an unpublished directory with the content of spec.Base.
 func WriteChanges(ctx context.Context, root int, spec Spec) error {
 	w := writer{spec: spec, from: spec.Base.Tree(), needsChown: true, layouts: indexLayouts(spec.Layouts), root: root}
-	if err := w.writeRoot(ctx, root); err != nil {
-		return err
-	}
-	if len(spec.TornPaths) == 0 {
-		return nil
-	}
-	tree := spec.Base.Tree().Apply(spec.Changes)
-	for _, path := range spec.TornPaths {
-		file, err := openAt(root, path, unix.O_WRONLY, unix.RESOLVE_BENEATH) // An overlay copies the file's data up.
-		if err != nil {
-			return NewPathError("write", path, err)
-		}
-		unix.Close(file)
-		// The copy-up sets the time of a file whose metadata was copied before.
-		if err := setModifiedTime(root, path, tree.Get(path)); err != nil {
-			return NewPathError("write", path, err)
-		}
-	}
-	return nil
+	return w.writeRoot(ctx, root)
 }
 
 // Populate writes spec.Base and spec.Changes to the Scanner's directory, which is

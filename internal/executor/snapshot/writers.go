@@ -8,16 +8,24 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+const groupIdleTime = 100 * time.Millisecond
 
 // writerDetector tells whether a file is open for writing, with no effect on the file's users.
 //
 // fanotify silently declines to add an ignore mask to an inode that is open for writing, so the removal of that
 // mask then fails. The manual does not promise this, so a detector exists only after it has passed a test.
+//
+// A user has only 128 groups by default, which rename records need too. So the group exists only while files are being checked.
 type writerDetector struct {
-	group int
+	// groupMutex guards group, which is -1 while it is closed. isUsed is cleared every groupIdleTime.
+	groupMutex sync.RWMutex
+	group      int
+	isUsed     atomic.Bool
 	// mutexes keeps two checks of one inode from sharing a mark.
 	mutexes [64]sync.Mutex
 }
@@ -49,19 +57,54 @@ func cacheWriterDetector(open func() (*writerDetector, error)) func() *writerDet
 }
 
 func openWriterDetector() (*writerDetector, error) {
+	detector := &writerDetector{group: -1}
+	if err := detector.runSelfTest(); err != nil {
+		return nil, err
+	}
+	return detector, nil
+}
+
+// lockGroup returns with groupMutex held for reading and an open group, or else an error.
+func (d *writerDetector) lockGroup() error {
+	for {
+		d.isUsed.Store(true)
+		if d.groupMutex.RLock(); d.group >= 0 {
+			return nil
+		}
+		d.groupMutex.RUnlock()
+		if err := d.openGroup(); err != nil {
+			return err
+		}
+	}
+}
+
+func (d *writerDetector) openGroup() error {
+	d.groupMutex.Lock()
+	defer d.groupMutex.Unlock()
+	if d.group >= 0 {
+		return nil
+	}
 	group, err := unix.FanotifyInit(unix.FAN_CLOEXEC, unix.O_RDONLY)
 	if errors.Is(err, unix.EPERM) {
 		group, err = unix.FanotifyInit(unix.FAN_CLOEXEC|unix.FAN_REPORT_FID, unix.O_RDONLY) // This form needs no privilege.
 	}
-	if err != nil {
-		return nil, os.NewSyscallError("fanotify_init", err)
+	if err == nil {
+		d.group = group
+		time.AfterFunc(groupIdleTime, d.closeIdleGroup)
 	}
-	detector := &writerDetector{group: group}
-	if err := detector.runSelfTest(); err != nil {
-		unix.Close(group)
-		return nil, err
+	return os.NewSyscallError("fanotify_init", err)
+}
+
+func (d *writerDetector) closeIdleGroup() {
+	if d.isUsed.Swap(false) {
+		time.AfterFunc(groupIdleTime, d.closeIdleGroup)
+		return
 	}
-	return detector, nil
+	d.groupMutex.Lock()
+	group := d.group
+	d.group = -1
+	d.groupMutex.Unlock()
+	unix.Close(group) // It waits for a grace period of the kernel.
 }
 
 func (d *writerDetector) runSelfTest() error {
@@ -91,6 +134,10 @@ func (d *writerDetector) runSelfTest() error {
 }
 
 func (d *writerDetector) checkFile(descriptor int, inode uint64) (isOpen bool, err error) {
+	if err := d.lockGroup(); err != nil {
+		return false, err
+	}
+	defer d.groupMutex.RUnlock()
 	mutex := &d.mutexes[inode%uint64(len(d.mutexes))]
 	mutex.Lock()
 	defer mutex.Unlock()
@@ -124,4 +171,11 @@ func CheckOpenForWriting(descriptor int, inode uint64) (isOpen bool, err error) 
 }
 
 // CanUseFanotify reports whether this process detects open files without leases.
-func CanUseFanotify() bool { return getWriterDetector() != nil }
+func CanUseFanotify() bool {
+	detector := getWriterDetector()
+	if detector == nil || detector.lockGroup() != nil {
+		return false
+	}
+	detector.groupMutex.RUnlock()
+	return true
+}

@@ -1,8 +1,10 @@
 package snapshot
 
 import (
+	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -21,5 +23,20 @@ func TestWriterDetectorIsOpenedAgainOnlyAfterEMFILE(t *testing.T) {
 		second := getDetector()
 		require.Equal(t, isTransient, second != nil)
 		require.Same(t, second, getDetector())
+	}
+}
+
+func TestWriterDetectorReleasesItsIdleGroup(t *testing.T) {
+	detector, err := openWriterDetector()
+	if err != nil {
+		t.Skip("this process cannot use fanotify: ", err)
+	}
+	require.Eventually(t, func() bool {
+		detector.groupMutex.RLock()
+		defer detector.groupMutex.RUnlock()
+		return detector.group < 0
+	}, time.Minute, 10*time.Millisecond)
+	if err := detector.runSelfTest(); !errors.Is(err, unix.EMFILE) { // Other processes may hold all groups.
+		require.NoError(t, err)
 	}
 }

@@ -3,6 +3,7 @@ package spool
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -25,6 +26,9 @@ type Spool struct {
 	size    int64
 	offsets map[chunk.Hash]int64
 	buffer  []byte
+
+	unpacked unpackedSize
+	parts    partReporter
 }
 
 type guardedWriter struct {
@@ -65,12 +69,15 @@ func (s *Spool) AddFile(entry manifest.Entry, content io.Reader) (manifest.Entry
 		}
 		hash := chunk.ComputeHash(s.buffer[:count])
 		entry.Size, entry.Chunks = entry.Size+int64(count), append(entry.Chunks, hash)
-		if err := manifest.ValidateTotals(1, entry.Size); err != nil {
+		if err := cmp.Or(manifest.ValidateTotals(1, entry.Size), s.unpacked.addBytes(&s.unpacked.contentBytes, count)); err != nil {
 			return entry, err
 		}
 		if _, isStored := s.offsets[hash]; !isStored {
 			s.offsets[hash], s.size = s.size, s.size+int64(count)
 			if _, err := s.writer.Write(s.buffer[:count]); err != nil {
+				return entry, err
+			}
+			if err := s.addToPart(chunk.Ref{Hash: hash, Size: count}); err != nil {
 				return entry, err
 			}
 		}
@@ -89,9 +96,12 @@ func (s *Spool) HasChunk(hash chunk.Hash) bool {
 
 // ReadChunk is a snapshot.ChunkReader for the files that were added. It is safe for concurrent use.
 func (s *Spool) ReadChunk(_ context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
-	ref := entry.GetChunk(index)
+	return s.readChunkAt(entry.GetChunk(index), s.offsets[entry.Chunks[index]], buffer)
+}
+
+func (s *Spool) readChunkAt(ref chunk.Ref, offset int64, buffer []byte) ([]byte, error) {
 	data := slices.Grow(buffer[:0], ref.Size)[:ref.Size]
-	if _, err := s.file.ReadAt(data, s.offsets[ref.Hash]); err != nil {
+	if _, err := s.file.ReadAt(data, offset); err != nil {
 		return nil, err
 	}
 	return data, chunk.Verify(ref.Hash, data)

@@ -27,6 +27,10 @@ const (
 	// maxTrailerBytes bounds what is read after the archive's end to reach the checksum of its compression.
 	maxTrailerBytes = 16 << 20
 	tarBlockBytes   = 512
+	gzipHeaderBytes = 10
+	// GNU tar writes these types for --listed-incremental and --label.
+	typeGNUDirectory = 'D'
+	typeGNULabel     = 'V'
 )
 
 var specialMemberReasons = map[byte]string{tar.TypeFifo: "FIFO", tar.TypeChar: "character device", tar.TypeBlock: "block device"}
@@ -39,6 +43,8 @@ type archiveReader struct {
 	skipped    []snapshot.Skipped
 	// specialReasons has the type of each name whose last member is a FIFO or a device.
 	specialReasons map[string]string
+	// globalTime is the modification time that a global header gives the members without one in their own extended header.
+	globalTime time.Time
 }
 
 // ReadTar returns the content of a tar archive, which may be compressed with gzip or zstd. Of two members with one name the later stands.
@@ -49,7 +55,7 @@ func (s *Spool) ReadTar(input io.Reader) (*snapshot.Capture, error) {
 	}
 	defer closeStream()
 	a := &archiveReader{spool: s, entries: map[string]manifest.Entry{}, specialReasons: map[string]string{}}
-	if err := a.readMembers(&countingReader{source: stream}); err != nil {
+	if err := a.readMembers(measuredArchive{stream, &s.unpacked}); err != nil {
 		return nil, err
 	}
 	// bsdtar pads a compressed archive with zeros.
@@ -73,7 +79,8 @@ func decompress(input *bufio.Reader) (stream io.Reader, closeStream func(), _ er
 	isSkippableFrame := bytes.HasSuffix(magic, []byte("\x2a\x4d\x18")) && magic[0]&0xf0 == 0x50
 	switch {
 	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
-		reader, err := gzip.NewReader(input)
+		// With a header's length of zeros, padding of any length gives gzip.ErrHeader, and only a cut stream gives io.ErrUnexpectedEOF.
+		reader, err := gzip.NewReader(io.MultiReader(input, bytes.NewReader(make([]byte, gzipHeaderBytes))))
 		return reader, func() {}, err
 	case string(magic) == "\x28\xb5\x2f\xfd", isSkippableFrame:
 		reader, err := zstd.NewReader(input, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
@@ -107,9 +114,14 @@ func (r *countingReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (a *archiveReader) readMembers(input *countingReader) error {
+func (a *archiveReader) readMembers(stream io.Reader) error {
+	filter := &sparseFilter{source: stream}
+	input := &countingReader{source: filter}
 	for archive := tar.NewReader(input); ; {
 		memberEnd := input.count + -input.count&(tarBlockBytes-1)
+		if err := filter.readHeaders(memberEnd - input.count); err != nil {
+			return newArchiveError(err)
+		}
 		header, err := archive.Next()
 		hasEndMarker := input.count > memberEnd && input.nonzeroEnd <= memberEnd
 		if isEnd := err == io.EOF; isEnd && hasEndMarker { //nolint:errorlint // A wrapped EOF is a failure of the reader.
@@ -117,8 +129,12 @@ func (a *archiveReader) readMembers(input *countingReader) error {
 		} else if isEnd { // Package tar accepts an archive that was cut between two members, or after an extended header.
 			err = errors.New("it lacks the end-of-archive marker")
 		}
+		var content io.Reader
 		if err == nil {
-			err = a.addMember(header, archive)
+			content, err = filter.openMember(header, archive)
+		}
+		if err == nil {
+			err = a.addMember(header, content)
 		}
 		if err == nil {
 			_, err = io.Copy(io.Discard, archive)
@@ -140,12 +156,45 @@ func resolveName(name string) (string, error) {
 	return name, manifest.ValidatePath(name)
 }
 
+// addGlobalHeader applies the records that hold for all later members.
+func (a *archiveReader) addGlobalHeader(records map[string]string) error {
+	for key, value := range records {
+		switch {
+		case key == "mtime":
+			age, err := time.ParseDuration(value + "s")
+			if err != nil {
+				return apierror.New(apierror.InvalidArgument, "the archive's global header has the invalid mtime %.100q", value)
+			}
+			a.globalTime = time.Unix(0, age.Nanoseconds())
+		case key == "path", key == "linkpath", key == "size", strings.HasPrefix(key, sparseRecordPrefix):
+			return apierror.New(apierror.InvalidArgument, "the archive's global header has the unsupported record %.100q", key)
+		}
+	}
+	return nil
+}
+
 func (a *archiveReader) addMember(header *tar.Header, content io.Reader) error {
-	if header.Typeflag == tar.TypeXGlobalHeader {
+	switch header.Typeflag {
+	case tar.TypeXGlobalHeader:
+		return a.addGlobalHeader(header.PAXRecords)
+	case typeGNULabel:
 		return nil
+	case typeGNUDirectory:
+		header.Typeflag = tar.TypeDir
+	case tar.TypeReg, tar.TypeCont:
+		if strings.HasSuffix(header.Name, "/") && header.Size > 0 {
+			return apierror.New(apierror.InvalidArgument, "the archive's member %q has the name of a directory and %d bytes of data", header.Name, header.Size)
+		} else if strings.HasSuffix(header.Name, "/") {
+			header.Typeflag = tar.TypeDir
+		}
+	}
+	if !a.globalTime.IsZero() && header.PAXRecords["mtime"] == "" {
+		header.ModTime = a.globalTime
 	}
 	name, err := resolveName(header.Name)
 	if err != nil || name == "" && header.Typeflag == tar.TypeDir {
+		return err
+	} else if err := a.spool.CountEntry(name, header.Linkname); err != nil {
 		return err
 	}
 	modifiedNanos, timeReason := snapshot.ConvertTime(header.ModTime)

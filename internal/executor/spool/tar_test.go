@@ -22,8 +22,8 @@ func TestArchiveThatIsCutAnywhereBeforeItsEndMarkerIsRefused(t *testing.T) {
 		markerOffset := archive.Len()
 		require.NoError(t, writer.Close())
 		readPrefix := func(length int) error {
-			reader := &archiveReader{entries: map[string]manifest.Entry{}}
-			return reader.readMembers(&countingReader{source: bytes.NewReader(archive.Bytes()[:length])})
+			reader := &archiveReader{spool: &Spool{}, entries: map[string]manifest.Entry{}}
+			return reader.readMembers(bytes.NewReader(archive.Bytes()[:length]))
 		}
 		for length := range markerOffset + 1 {
 			require.True(t, apierror.HasCode(readPrefix(length), apierror.InvalidArgument), "%v archive cut at %d", format, length)

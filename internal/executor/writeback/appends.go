@@ -5,8 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/quillfern/snapws/internal/executor/merge"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -24,14 +24,13 @@ const (
 // findAppend returns what the commit adds to the end of its one contended file, if a union merge will do nothing else there.
 // The leader then need not wait for each writer's result before it admits the next.
 func (l *mergeLoop) findAppend() *pb.PendingAppend {
-	if len(l.isContended) != 1 || l.needsTree || len(l.changes) > maxChainedChanges || l.chainedAttemptCount == maxChainedAttempts ||
-		!l.storage.IsActive(format.StateVersion2) || len(l.listChangeSetIDs(l.changes)) > 0 { // A pending append may be a copy of this one.
+	if len(l.isContended) != 1 || l.needsTree || len(l.changes) > maxChainedChanges || l.chainedAttemptCount == maxChainedAttempts {
 		return nil
 	}
 	path := sortKeys(l.isContended)[0]
-	sides, isRead := l.contents.sides[path]
-	data, isAppended := bytes.CutPrefix(sides.ours, sides.ancestor)
-	isWholeLines := bytes.HasSuffix(data, []byte("\n")) && (len(sides.ancestor) == 0 || bytes.HasSuffix(sides.ancestor, []byte("\n")))
+	sides, isRead := l.own.Sides[path]
+	data, isAppended := bytes.CutPrefix(sides.Ours, sides.Ancestor)
+	isWholeLines := bytes.HasSuffix(data, []byte("\n")) && (len(sides.Ancestor) == 0 || bytes.HasSuffix(sides.Ancestor, []byte("\n")))
 	if !isRead || !isAppended || !isWholeLines || len(data) > maxAnnouncedBytes || l.rules.GetMergeMode(path, l.request.GetMerge()) != pathrules.MergeUnion {
 		return nil
 	}
@@ -42,7 +41,7 @@ func (l *mergeLoop) findAppend() *pb.PendingAppend {
 func (l *mergeLoop) addPendingAppends(ctx context.Context, head *headReading, path string, data []byte) error {
 	current := head.entries[path]
 	l.predictedPath = ""
-	if len(data) == 0 || current.entry.Kind != manifest.File || current.entry.Size > maxMergeFileBytes {
+	if len(data) == 0 || current.entry.Kind != manifest.File || current.entry.Size > merge.MaxFileBytes {
 		return nil
 	}
 	// Only the last chunk changes.

@@ -11,10 +11,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/commitfsm"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/executor/upload"
 	"github.com/quillfern/snapws/internal/format/chunk"
-	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -32,27 +33,32 @@ type CheckpointOptions struct {
 	// TTL is 0 for the retention.
 	TTL           time.Duration
 	HasReadFailed bool
+	Fence         commitfsm.Fence
+	// IsLimitedByQuota is as in pb.CreateCheckpoint.
+	IsLimitedByQuota bool
+	// IsProposal is as in pb.CheckpointInfo.
+	IsProposal bool
 }
 
 // HasUnsavedWork reports whether capture has a change that status lists, or the next commit must report an earlier one's result.
 func (l *CommitState) HasUnsavedWork(ctx context.Context, capture *snapshot.Capture) (bool, error) {
 	capture = new(*capture)
-	changes, _, err := l.findSavableChanges(ctx, capture)
+	changes, _, private, err := l.findUnsavedChanges(ctx, capture)
 	hasChanges := len(changes) > 0 || len(l.describeRevertedReplays(capture, changes)) > 0
-	return hasChanges || l.DescribeUnreported() != nil || len(l.findTouches(ctx, capture)) > 0, err
+	return hasChanges || l.DescribeUnacknowledged() != nil || len(l.findSavedTouches(ctx, capture, private)) > 0, err
 }
 
 // Checkpoint stores capture, which must include the excluded paths, with the commit state. The caller has resolved the pending commit.
 func (l *CommitState) Checkpoint(ctx context.Context, capture *snapshot.Capture, options CheckpointOptions) (*pb.CheckpointResponse, error) {
-	if err := l.storage.RequireVersion(ctx, format.StateVersion2, "a checkpoint"); err != nil {
-		return nil, err
+	if err := l.checkChangesAreUncommitted(ctx); err != nil {
+		return nil, l.explainCheckpointRefusal(err)
 	}
 	capture = new(*capture) // The caller's keeps the indexes that the mount has.
 	description, err := l.describeMount(ctx, capture)
 	if err != nil {
 		return nil, err
 	}
-	description.HasReadFailed, description.MountId = options.HasReadFailed, l.mountID.Bytes()
+	description.HasReadFailed, description.Fence, description.IsProposal = options.HasReadFailed, options.Fence, options.IsProposal
 	description.ExemptFiles = capture.CountExemptFiles(l.base.Tree(), l.record.GetExemptFiles())
 	encoded, err := proto.Marshal(description)
 	if err != nil {
@@ -64,13 +70,13 @@ func (l *CommitState) Checkpoint(ctx context.Context, capture *snapshot.Capture,
 	files, read := l.planCheckpointFiles(capture, encoded)
 	uploaded := l.listReusablePacks()
 	result, err := retryExpired(func() (*pb.Result, error) {
-		result, err := l.submitCheckpoint(ctx, files, read, uploaded, options.TTL)
+		result, err := l.submitCheckpoint(ctx, files, read, uploaded, options)
 		if err != nil {
 			clear(uploaded)
 		}
 		return result, err
 	})
-	l.checkpointPacks = map[chunk.Hash]*packSet{}
+	l.checkpointPacks = map[chunk.Hash]*upload.PackSet{}
 	if err != nil {
 		return nil, l.explainCheckpointRefusal(err)
 	}
@@ -92,62 +98,66 @@ func (l *CommitState) explainCheckpointRefusal(err error) error {
 }
 
 // listReusablePacks returns the packs of the last checkpoint and the early uploads. Storage refuses one that it has collected as expired.
-func (l *CommitState) listReusablePacks() map[chunk.Hash]*packSet {
-	uploaded := map[chunk.Hash]*packSet{}
-	for hash, packs := range l.early.packs {
-		if time.Since(packs.earlyStart) <= maxEarlyAge {
-			uploaded[hash] = packs
-		}
-	}
+func (l *CommitState) listReusablePacks() map[chunk.Hash]*upload.PackSet {
+	uploaded := l.early.ListPacks()
 	maps.Copy(uploaded, l.checkpointPacks)
 	return uploaded
 }
 
 func (l *CommitState) submitCheckpoint(
-	ctx context.Context, files []manifest.Entry, read snapshot.ChunkReader, uploaded map[chunk.Hash]*packSet, ttl time.Duration,
+	ctx context.Context, files []manifest.Entry, read snapshot.ChunkReader, uploaded map[chunk.Hash]*upload.PackSet, options CheckpointOptions,
 ) (*pb.Result, error) {
-	u := l.newUploader(id.New[id.Workspace](), nil)
-	u.owner = l.workspaceID.Bytes()
-	defer u.releaseStage()
-	u.uploaded, u.isCheckpoint = uploaded, true
+	u := l.uploads.NewUploader(l.NewWorkspaceID(), nil)
+	u.Owner = l.workspaceID.Bytes()
+	defer u.ReleaseStage()
+	u.Uploaded, u.IsCheckpoint = uploaded, true
 	for _, file := range files {
-		u.expectedBytes += file.Size
+		u.ExpectedBytes += file.Size
 	}
-	payload, err := u.buildPayload(ctx, convertAll(slices.Values(files), func(file manifest.Entry) write { return write{entry: file} }), read)
+	payload, err := u.BuildPayload(ctx, convertAll(slices.Values(files), func(file manifest.Entry) upload.Write { return upload.Write{Entry: file} }), read)
 	if err != nil {
 		return nil, err
 	}
 	return l.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_CreateCheckpoint{CreateCheckpoint: &pb.CreateCheckpoint{
-		CheckpointId: u.workspaceID.Bytes(), Payload: payload, MountId: l.mountID.Bytes(), WorkspaceId: l.workspaceID.Bytes(),
-		LastGeneration: l.state.GetLastGeneration(), TtlNs: int64(ttl), PublicMountId: l.record.GetPublicId(), ChangeSetCount: l.state.GetChangeSetCount(),
-		RebasedGeneration: l.GetRebased().GetGeneration(),
+		CheckpointId: u.WorkspaceID.Bytes(), Payload: payload, MountId: l.mountID.Bytes(), WorkspaceId: l.workspaceID.Bytes(),
+		LastGeneration: l.state.GetLastGeneration(), TtlNs: int64(options.TTL), PublicMountId: l.record.GetPublicId(),
+		ChangeSetCount:    l.GetCopyGroups().GetCreatedCount(),
+		RebasedGeneration: l.GetRebased().GetGeneration(), IsLimitedByQuota: options.IsLimitedByQuota, IsProposal: options.IsProposal,
 	}}})
 }
 
-// describeMount gives the changes their change sets, and returns all that a resumed mount needs apart from chunks.
+// describeMount gives the mount its copy group, and returns all that a resumed mount needs apart from chunks.
 // Afterwards capture has Git's indexes in their stored form.
 func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Capture) (*pb.CheckpointDescription, error) {
 	changes, _, err := l.findSavableChanges(ctx, capture)
 	if err != nil {
 		return nil, err
 	}
-	if err := l.followRenamedChanges(ctx, capture, changes, false); err != nil {
+	if err := l.recoverCopyGroups(ctx); err != nil {
 		return nil, err
 	}
 	savedPaths, err := l.store.ReadSavedPaths(l.mountID)
 	if err != nil {
 		return nil, err
 	}
-	if err := l.addChangeSet(ctx, savedPaths, changes); err != nil {
+	hasUncommittedContent := len(changeset.ListContentChanges(l.savedTree, capture.Tree)) > 0
+	ownGroups, resumedGroups := commitfsm.PlanCheckpointGroups(l.GetCopyGroups(), l.record.GetPublicId(), hasUncommittedContent)
+	if err := l.StoreCopyGroups(ownGroups); err != nil {
 		return nil, err
 	}
-	if err := l.markRetainedPaths(ctx, capture, changes, savedPaths); err != nil {
+	state := proto.CloneOf(l.state)
+	state.CopyGroups = resumedGroups
+	for c := range changes.All() {
+		if hasUncommittedContent && c.HasFileOrLink() {
+			l.getSavedMessage(savedPaths, c.After.Path).ChangeSetId = resumedGroups.GetIds()[0]
+		}
+	}
+	moves, err := findMoves(ctx, l, capture, l.rules)
+	if err != nil {
 		return nil, err
 	}
-	if err := l.addCollectedAncestors(ctx, changes, savedPaths); err != nil {
-		return nil, err
-	}
-	description := &pb.CheckpointDescription{Rules: l.record.GetWorkspace().GetRules(), State: l.state, Directories: l.locateDirectories(capture, savedPaths)}
+	state.Moves = moves.ToProto()
+	description := &pb.CheckpointDescription{Rules: l.record.GetWorkspace().GetRules(), State: state, Directories: l.locateDirectories(capture, savedPaths)}
 	l.markDirectoryChanges(savedPaths, changes)
 	for _, path := range sortKeys(savedPaths) {
 		description.SavedPaths = append(description.SavedPaths, savedPaths[path])
@@ -156,11 +166,8 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 	for _, entry := range manifest.Diff(l.base.Tree(), capture.Tree) {
 		entries, description.Changes = append(entries, entry), append(description.Changes, entry.ToProto())
 	}
-	description.CommittedPathHashes = l.record.GetCommittedPathHashes()
+	description.RunPreconditions, description.TrackedReads = l.record.GetRunPreconditions(), l.readTrackedReads()
 	description.Layouts = capture.ListFileLayouts(entries)
-	for _, path := range capture.TornPaths {
-		description.TornPaths = append(description.TornPaths, []byte(path))
-	}
 	l.verifyReplacedChunks(changes)
 	if damage := l.base.CheckIntegrity(); damage != nil {
 		description.BaseDamage = strings.ToValidUTF8(damage.Error(), "\uFFFD")
@@ -171,8 +178,8 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 // locateDirectories says where the mount now has its saved directories, whose IDs mean nothing in another mount.
 // It leaves out those of the base that are in place or deleted, and clears the IDs of the others in savedPaths.
 func (l *CommitState) locateDirectories(capture *snapshot.Capture, savedPaths map[string]*pb.SavedPath) (locations []*pb.DirectoryLocation) {
-	changes, includeAll := listContentChanges(l.savedTree, capture.Tree), func(change) bool { return true }
-	paths := slices.Concat(listChangedDirectories(l.savedTree, changes, includeAll), listChangedDirectories(capture.Tree, changes, includeAll))
+	changes, includeAll := changeset.ListContentChanges(l.savedTree, capture.Tree), func(changeset.Change) bool { return true }
+	paths := slices.Concat(changeset.ListChangedDirectories(l.savedTree, changes, includeAll), changeset.ListChangedDirectories(capture.Tree, changes, includeAll))
 	paths = append(paths, capture.ListScannedDirectories()...) // One may be a replacement that has equal content so far.
 	for path, saved := range savedPaths {
 		if saved.GetEntry().GetKind() == pb.EntryKind_ENTRY_KIND_DIRECTORY {
@@ -203,19 +210,19 @@ func (l *CommitState) locateDirectories(capture *snapshot.Capture, savedPaths ma
 // planCheckpointFiles returns the files of a checkpoint in path order, and the reader of their chunks.
 func (l *CommitState) planCheckpointFiles(capture *snapshot.Capture, description []byte) ([]manifest.Entry, snapshot.ChunkReader) {
 	// The first pass finds the chunks of the mount's own commits.
-	c := &commit{CommitState: l, uploader: l.newUploader(l.workspaceID, l.mountID.Bytes())}
+	c := &commit{CommitState: l, uploader: l.uploads.NewUploader(l.workspaceID, l.mountID.Bytes())}
 	for _, tree := range []manifest.Tree{l.base.Tree(), capture.Tree} {
-		c.changes = listContentChanges(l.savedTree, tree)
+		c.changes = changeset.ListContentChanges(l.savedTree, tree)
 		c.addSources()
 	}
 	files := []manifest.Entry{{Path: descriptionPath, Kind: manifest.File, Size: int64(len(description)), Chunks: chunk.Split(description)}}
-	origins := map[chunk.Hash]missingChunk{}
-	for change := range listContentChanges(l.base.Tree(), capture.Tree).all() {
-		for index, ref := range change.after.AllChunks() {
-			if _, hasSource := c.uploader.sources[ref.Hash]; hasSource || origins[ref.Hash].entry != nil {
+	origins := map[chunk.Hash]upload.Chunk{}
+	for change := range changeset.ListContentChanges(l.base.Tree(), capture.Tree).All() {
+		for index, ref := range change.After.AllChunks() {
+			if c.uploader.HasSource(ref.Hash) || origins[ref.Hash].Entry != nil {
 				continue
 			}
-			origins[ref.Hash] = missingChunk{&change.after, index}
+			origins[ref.Hash] = upload.Chunk{Entry: &change.After, Index: index}
 			if last := files[len(files)-1]; len(files) == 1 || last.Size%chunk.MaxSize != 0 || len(last.Chunks) == maxDataFileChunks {
 				files = append(files, manifest.Entry{Path: fmt.Sprintf(dataPathFormat, len(files)), Kind: manifest.File})
 			}
@@ -229,6 +236,14 @@ func (l *CommitState) planCheckpointFiles(capture *snapshot.Capture, description
 			return append(buffer[:0], description[index*chunk.MaxSize:][:file.GetChunk(index).Size]...), nil
 		}
 		origin := origins[file.Chunks[index]]
-		return readCapture(ctx, *origin.entry, origin.index, buffer)
+		return readCapture(ctx, *origin.Entry, origin.Index, buffer)
 	}
+}
+
+// getSavedMessage returns the element of savedPaths for path. It adds one that says what the mount's base does, if there is none.
+func (l *CommitState) getSavedMessage(savedPaths map[string]*pb.SavedPath, path string) *pb.SavedPath {
+	if savedPaths[path] == nil {
+		savedPaths[path] = &pb.SavedPath{Entry: l.savedTree.Get(path).ToProto()}
+	}
+	return savedPaths[path]
 }

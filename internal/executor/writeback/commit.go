@@ -7,13 +7,17 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/upload"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -29,56 +33,84 @@ type CaptureFunc func(context.Context) (*snapshot.Capture, error)
 //   - Each write names a base: the last generation in which storage had the mount's version of the path, or else the one that a merge read.
 //     Storage refuses it if the path changed later, so no decision of the executor can overwrite a change that it has not seen (P3).
 //   - What must conflict beyond the written paths is a precondition, and every attempt has them all. A merge renews only those of Git directories.
+//   - The capture's flush runs beside the upload. It has succeeded before an attempt is stored, a path is saved or reserved, or a refusal is returned.
 //   - A refusal changes neither the mount nor savedTree (I6). After acceptance, savedTree has the captured entries, not the merged ones.
 type commit struct {
 	*CommitState
 	request       *pb.CommitRequest
 	capture       *snapshot.Capture
-	changes       changeList
+	changes       changeset.List
 	skipped       []*pb.SkippedPath
+	private       changeset.PrivateCheckouts
+	moves         changeset.Moves
 	preconditions []*pb.Precondition
 	times         timePlan
-	uploader      *uploader
+	uploader      *upload.Uploader
 	attemptCount  uint32
+	// isRequiredOutput is the result of findRequiredOutputs.
+	isRequiredOutput map[string]bool
+	// savesOutputsPerPath is set if a file in a cache directory may be a moved source.
+	savesOutputsPerPath bool
 	// scopes gives the reason for each precondition.
-	scopes              map[scope]string
+	scopes              map[changeset.Scope]string
 	replacedDirectories []string
 	// gitGroups maps the changed groups that merge as Git directories to those. gitPreconditions are the preconditions that they alone cause.
 	gitGroups        map[*pathrules.Group]string
 	gitPreconditions []*pb.Precondition
+	// readPreconditions are those of the last validation of reads.
+	reads             changeset.TrackedReads
+	readPreconditions []*pb.Precondition
 }
 
 // proposal is what one attempt writes, and what its acceptance saves.
 type proposal struct {
-	writes     iter.Seq[write]
+	writes     iter.Seq[upload.Write]
 	savedPaths iter.Seq[*pb.SavedPath]
 	skipped    []*pb.SkippedPath
 	read       snapshot.ChunkReader
 }
 
-// Commit saves the mount's changes as one generation. For a mount, only the ExecuteFunc of AnswerCommit calls it.
-func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, captureMount CaptureFunc) (*pb.CommitResponse, error) {
+// Commit saves the mount's changes as one generation. For a mount, only MountAccess.Execute calls it.
+func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, captureMount CaptureFunc) (response *pb.CommitResponse, err error) {
 	capture, err := captureMount(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer capture.Close()
-	c := &commit{CommitState: l, request: request, capture: capture, uploader: l.newUploader(l.workspaceID, l.mountID.Bytes())}
-	if c.changes, c.skipped, err = l.findSavableChanges(ctx, capture); err != nil {
+	defer func() {
+		// A lost write can be the cause of another error. Without a complete flush nothing was sent, so no outcome is hidden.
+		if flushErr := capture.WaitForFlush(ctx); flushErr != nil && (err == nil || ctx.Err() == nil) {
+			response, err = nil, flushErr
+		}
+	}()
+	c := &commit{CommitState: l, request: request, capture: capture, uploader: l.uploads.NewUploader(l.workspaceID, l.mountID.Bytes())}
+	if c.changes, c.skipped, c.private, err = l.findCommittedChanges(ctx, capture); err != nil {
 		return nil, err
 	}
-	if err := c.checkRebasedPreconditions(ctx); err != nil {
-		return nil, err
+	if !request.GetAcceptStaleReads() {
+		if c.reads, err = changeset.NewTrackedReads(l.readTrackedReads()); err != nil {
+			return nil, err
+		}
 	}
 	if err := c.resolveReplayedChanges(ctx); err != nil {
 		return nil, err
 	}
+	if err := c.checkPrivateConflicts(ctx); err != nil {
+		return nil, err
+	}
+	if err := c.checkMoves(ctx); err != nil {
+		return nil, err
+	}
+	defer func() { c.clearMoves(response) }()
 	c.gitGroups = c.findGitGroups()
 	c.addDivergedParents()
-	if err := c.planTimes(ctx); err != nil {
+	if err := cmp.Or(c.planTimes(ctx), l.ignoredOutputs.GetError()); err != nil {
 		return nil, err
 	}
 	if err := l.repairCapturedChunks(ctx, capture); err != nil {
+		return nil, err
+	}
+	if err := c.checkPreconditionsWithoutChanges(ctx); err != nil {
 		return nil, err
 	}
 	if len(c.changes) == 0 && len(c.times.touches) == 0 {
@@ -94,19 +126,19 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 	if err := c.runSteps(func() error { return l.checkBase(c.changes) }, addPreconditions, func() error { c.addSources(); return nil }); err != nil {
 		return nil, err
 	}
-	if err := l.followRenamedChanges(ctx, capture, c.changes, capture.Selection == nil); err != nil {
-		return nil, err
+	checkCopies := l.recoverCopyGroups
+	if capture.Selection != nil {
+		checkCopies = l.checkNotSuperseded // Before version 4, storage would accept it unchecked, and the other changes could then be merged twice.
 	}
-	if err := l.recoverChangeSets(ctx, c.changes); err != nil {
+	if err := checkCopies(ctx); err != nil && !apierror.HasCode(err, apierror.Superseded) { // Storage looks up the request key first.
 		return nil, err
 	}
 	c.adoptEarlyUploads()
 	defer func() {
 		if !l.HasPending() {
-			c.uploader.releaseStage()
+			c.uploader.ReleaseStage()
 		}
 	}()
-	var response *pb.CommitResponse
 	if len(c.changes) == 0 {
 		response, err = c.commitTimes(ctx)
 	} else if !c.mayMerge() {
@@ -117,28 +149,34 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 	if apierror.HasCode(err, apierror.Conflict) {
 		l.conflictGlobs.recordConflicts(l.workspaceID.Bytes(), apierror.From(err).Conflicts, c.scopes)
 	}
-	return response, l.explainRefusal(err)
+	return response, l.explainRefusal(c.annotateMoveConflict(err))
 }
 
 // addDivergedParents writes again each skipped directory that gains an entry, because storage may not have it.
 func (c *commit) addDivergedParents() {
 	parents := map[string]bool{}
-	for change := range c.changes.all() {
-		for parent := range manifest.Ancestors(change.after.Path) {
+	for change := range c.changes.All() {
+		for parent := range manifest.Ancestors(change.After.Path) {
 			// The merge of a Git directory restores its directories itself.
-			if !change.after.Exists() || !c.saved[parent].diverged || c.isGitChange(change) && change.group.Contains(parent) {
+			if !change.After.Exists() || !c.saved[parent].diverged || c.isGitChange(change) && change.Group.Contains(parent) {
 				break
 			}
-			if _, isChanged := c.changes.find(parent); !isChanged {
+			if _, isChanged := c.changes.Find(parent); !isChanged {
 				parents[parent] = true
+			}
+			// cargo writes the tag only with its directory.
+			if tag := parent + "/CACHEDIR.TAG"; c.isPossibleTarget(tag) && c.saved[tag].diverged && c.capture.Tree.Get(tag).Exists() {
+				if _, isChanged := c.changes.Find(tag); !isChanged {
+					parents[tag] = true
+				}
 			}
 		}
 	}
 	for parent := range parents {
-		c.changes = append(c.changes, listedChange{Difference: manifest.NewAddition(c.capture.Tree.Get(parent))})
+		c.changes = append(c.changes, changeset.ListedChange{Difference: manifest.NewAddition(c.capture.Tree.Get(parent))})
 	}
 	if len(parents) > 0 {
-		slices.SortFunc(c.changes, func(a, b listedChange) int { return cmp.Compare(a.GetPath(), b.GetPath()) })
+		slices.SortFunc(c.changes, func(a, b changeset.ListedChange) int { return cmp.Compare(a.GetPath(), b.GetPath()) })
 	}
 }
 
@@ -147,35 +185,35 @@ func (c *commit) addDivergedParents() {
 func (c *commit) addSources() {
 	const scannedEntriesPerChunk = 4096
 	base := c.base.Tree()
-	for change := range c.changes.all() {
-		original := change.before
+	for change := range c.changes.All() {
+		original := change.Before
 		if saved, ok := c.saved[original.Path]; ok {
 			if !saved.diverged && saved.baseGeneration != 0 {
-				c.uploader.addSource(saved.baseGeneration, change.before)
+				c.uploader.AddSource(saved.baseGeneration, change.Before)
 			}
 			original = base.Get(original.Path)
 		}
-		c.uploader.addSource(c.getGeneration(), original)
+		c.uploader.AddSource(c.getGeneration(), original)
 	}
-	if c.uploader.expectedBytes = c.countMissingBytes(nil); c.uploader.expectedBytes <= manifest.MaxInlineBytes ||
-		int64(base.Len()) > c.uploader.expectedBytes/chunk.MaxSize*scannedEntriesPerChunk {
+	if c.uploader.ExpectedBytes = c.countMissingBytes(nil); c.uploader.ExpectedBytes <= manifest.MaxInlineBytes ||
+		int64(base.Len()) > c.uploader.ExpectedBytes/chunk.MaxSize*scannedEntriesPerChunk {
 		return
 	}
 	isMissing := map[chunk.Hash]bool{}
 	c.countMissingBytes(isMissing)
 	for entry := range base.All() {
 		if slices.ContainsFunc(entry.Chunks, func(hash chunk.Hash) bool { return isMissing[hash] }) {
-			c.uploader.addSource(c.getGeneration(), entry)
+			c.uploader.AddSource(c.getGeneration(), entry)
 		}
 	}
-	c.uploader.expectedBytes = c.countMissingBytes(nil)
+	c.uploader.ExpectedBytes = c.countMissingBytes(nil)
 }
 
 // countMissingBytes returns the size of the changes' chunks that have no source, and adds them to isMissing unless that is nil.
 func (c *commit) countMissingBytes(isMissing map[chunk.Hash]bool) (byteCount int64) {
-	for change := range c.changes.all() {
-		for _, ref := range change.after.AllChunks() {
-			if _, hasSource := c.uploader.sources[ref.Hash]; hasSource {
+	for change := range c.changes.All() {
+		for _, ref := range change.After.AllChunks() {
+			if c.uploader.HasSource(ref.Hash) {
 				continue
 			}
 			if byteCount += int64(ref.Size); isMissing != nil {
@@ -188,31 +226,35 @@ func (c *commit) countMissingBytes(isMissing map[chunk.Hash]bool) (byteCount int
 
 func (c *commit) newVerbatimProposal() *proposal {
 	return &proposal{
-		writes: convertAll(c.changes.all(), func(change change) write {
-			return write{entry: change.after, baseGeneration: c.getBaseGeneration(change.after.Path), replaced: c.findRebasedEntry(change.before)}
+		writes: convertAll(c.changes.All(), func(change changeset.Change) upload.Write {
+			return upload.Write{
+				Entry: change.After, BaseGeneration: c.getBaseGeneration(change.After.Path), Replaced: c.findRebasedEntry(change.Before),
+				ParentBaseGeneration: c.getParentBase(change),
+			}
 		}),
-		savedPaths: convertAll(c.changes.all(), func(change change) *pb.SavedPath { return &pb.SavedPath{Entry: change.after.ToProto()} }),
+		savedPaths: convertAll(c.changes.All(), func(change changeset.Change) *pb.SavedPath { return &pb.SavedPath{Entry: change.After.ToProto()} }),
 		read:       c.capture.ReadChunk,
 	}
 }
 
-// attempt has storage judge one delta.
-func (c *commit) attempt(ctx context.Context, p *proposal, reservationID []byte) (*pb.CommitResponse, error) {
+func (c *commit) attemptOnce(ctx context.Context, p *proposal, reservationID []byte) (*pb.CommitResponse, error) {
 	response, err := retryExpired(func() (*pb.CommitResponse, error) {
 		response, err := c.sendProposal(ctx, p, reservationID)
 		if apierror.HasCode(err, apierror.UploadExpired) {
-			clear(c.uploader.uploaded)
+			clear(c.uploader.Uploaded)
 		}
 		return response, err
 	})
 	if err == nil {
 		commitAttempts.WithLabelValues("accepted").Inc()
-		c.endReservation(reservationID, c.uploader.hasStage())
+		c.endReservation(reservationID, c.uploader.HasStage())
 	} else if apierror.HasCode(err, apierror.Conflict) {
 		commitAttempts.WithLabelValues("conflict").Inc()
-		c.endReservation(reservationID, c.uploader.hasStage())
+		c.endReservation(reservationID, c.uploader.HasStage())
 	}
-	c.attemptCount++
+	if !apierror.HasCode(err, apierror.Busy) { // Storage has not judged that one.
+		c.attemptCount++
+	}
 	return response, err
 }
 
@@ -223,9 +265,9 @@ func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []
 	}
 	var payload *pb.Payload
 	var pageBytes int
-	pending, buildSavedTree := &pb.PendingCommit{IsTimeOnly: len(c.changes) == 0}, sync.OnceValue(c.buildSavedTree)
+	pending, buildSavedTree := &pb.PendingCommit{IsTimeOnly: len(c.changes) == 0, IsWhole: c.capture.Selection == nil}, sync.OnceValue(c.buildSavedTree)
 	if err := c.runSteps(
-		func() (err error) { payload, err = c.uploader.buildPayload(ctx, p.writes, p.read); return err },
+		func() (err error) { payload, err = c.uploader.BuildPayload(ctx, p.writes, p.read); return err },
 		func() (err error) {
 			pageBytes, err = c.addPendingPaths(pending, c.addDirectoryIDs(p.savedPaths))
 			return err
@@ -234,18 +276,29 @@ func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []
 	); err != nil {
 		return nil, err
 	}
+	progress.From(ctx).Enter(progress.PhasePersist)
+	if err := c.capture.WaitForFlush(ctx); err != nil {
+		return nil, err
+	}
 	command := c.storage.NewCommand()
 	command.RequestKey, command.RequestArguments = c.request.GetRequestKey(), c.listRequestArguments(c.request)
 	command.Operation = &pb.Command_Commit{Commit: &pb.Commit{
-		MountId: c.mountID.Bytes(), WorkspaceId: c.workspaceID.Bytes(), Payload: payload, Preconditions: c.preconditions,
+		MountId: c.mountID.Bytes(), WorkspaceId: c.workspaceID.Bytes(), Payload: payload, Preconditions: slices.Concat(c.preconditions, c.readPreconditions),
 		Author: c.request.GetAuthor(), Message: c.request.GetMessage(), ReservationId: selectReservationID(payload, reservationID),
 		OutputInputs: c.times.outputInputs, RemovedOutputs: c.times.removedOutputs, HeldReservationId: c.record.GetReservationId(),
-		ChangeSetIds: c.listChangeSetIDs(c.changes), RebasedGeneration: c.GetRebased().GetGeneration(),
-		Provisional: c.request.GetProvisional() || len(c.changes) == 0 || c.mayMerge(),
+		ChangeSetIds: c.GetCopyGroups().GetIds(), CopyEpoch: c.getCopyEpoch(), RebasedGeneration: c.GetRebased().GetGeneration(),
+		Provisional: c.request.GetProvisional() || len(c.changes) == 0 || c.mayMerge() || len(c.readPreconditions) > 0,
+		Subject:     access.GetSubject(ctx), ForkMerge: c.proposal.getForkMerge(),
 	}}
+	if c.record.GetWorkspace().GetForkSource() != nil {
+		command.GetCommit().TrackReads = slices.Concat(c.record.GetTrackedReads().GetGlobs(), c.reads.GetGlobs())
+	}
 	response := c.newResponse(p)
 	response.Changed, response.Attempts = true, c.attemptCount+1
 	pending.Command, pending.Response = command, response
+	if c.proposal != nil && c.proposal.isDryRun {
+		return c.judgeDryRun(ctx, pending)
+	}
 	return c.send(ctx, pending, pageBytes, buildSavedTree)
 }
 
@@ -283,17 +336,23 @@ func (c *commit) buildSavedTree() manifest.Tree {
 func (c *commit) newResponse(p *proposal) *pb.CommitResponse {
 	return &pb.CommitResponse{
 		Workspace: c.record.GetWorkspace().GetName(), Generation: max(c.state.GetLastGeneration(), uint64(c.GetShownGeneration())),
-		Attempts: c.attemptCount, Skipped: slices.Concat(c.skipped, p.skipped),
+		GenerationId: c.getNewestGenerationID(),
+		Attempts:     c.attemptCount, Skipped: slices.Concat(c.skipped, p.skipped),
 	}
 }
 
 // finishUnchanged ends a commit that has nothing to write.
 func (c *commit) finishUnchanged(ctx context.Context, p *proposal) (*pb.CommitResponse, error) {
-	key, response := c.request.GetRequestKey(), c.newResponse(p)
-	if key != "" && !c.record.GetReadOnly() {
-		if err := c.CheckNoLostCommit(ctx); err != nil { // A repeat would get the recorded success.
+	if !c.mayBeRepeat() {
+		if err := c.validateReads(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if err := c.capture.WaitForFlush(ctx); err != nil {
+		return nil, err
+	}
+	key, response := c.request.GetRequestKey(), c.newResponse(p)
+	if key != "" && !c.record.GetReadOnly() {
 		earlier, err := c.claimRequestKey(ctx, c.request, response.GetGeneration())
 		if err != nil {
 			return nil, c.explainRefusal(err)
@@ -305,9 +364,10 @@ func (c *commit) finishUnchanged(ctx context.Context, p *proposal) (*pb.CommitRe
 		return response, nil
 	}
 	savedPaths := slices.Collect(c.addDirectoryIDs(p.savedPaths))
-	state := c.newState()
-	state.Superseding = removeCoveredPaths(state.GetSuperseding(), func(path string) bool { _, isSaved := c.changes.find(path); return isSaved })
-	return response, c.update(mountstore.Update{State: state, SavedPaths: savedPaths, RequestKey: key, Response: response}, mountstore.Synced)
+	duplicates := removeCoveredPaths(c.protocol.Duplicates(), func(path string) bool { _, isSaved := c.changes.Find(path); return isSaved })
+	update := mountstore.Update{State: c.state, SavedPaths: savedPaths, RequestKey: key, Response: response}
+	// The sync that closes a request with a key covers this write.
+	return response, c.updateProtocol(c.protocol.WithDuplicates(duplicates), update, mountstore.Durability(key == ""))
 }
 
 // lookUpRequest returns the result that storage recorded under the command's request key, or nil. A refusal is an error.

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/merge"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -83,7 +85,7 @@ func TestPreconditionDecisions(t *testing.T) {
 			loop, _ := newTestLoop(t, pb.MergeMode_MERGE_MODE_NONE, c.base, c.script, "")
 			loop.storage, loop.request.RequireUnchanged = &storageclient.Client{}, encodePaths(c.required)
 			require.NoError(t, loop.addPreconditions(t.Context()))
-			loop.adoptGitMerge(&merger{}, 9)
+			loop.adoptGitMerge(&merge.Merger{}, 9)
 			var described []string
 			for _, precondition := range loop.preconditions {
 				described = append(described, string(precondition.GetPath())+map[uint64]string{1: "", 9: "?"}[precondition.GetBaseGeneration()])
@@ -98,17 +100,17 @@ func TestRoleDecisions(t *testing.T) {
 		`printf 'out: in\n\tcp in out\n' > Makefile; mkdir -p .git __pycache__ cleaned/__pycache__; touch in __pycache__/old cleaned/__pycache__/old`,
 		"echo 1 | tee in out m.py .git/a __pycache__/new; rm __pycache__/old cleaned/__pycache__/old; mkdir target; touch target/CACHEDIR.TAG target/a.db", "")
 	loop.times.roles = map[string]pb.ChangeRole{}
-	classifier := loop.newBuildClassifier(loop.capture.Tree, loop.capture.ReadChunk)
+	classifier := changeset.NewBuildClassifier(loop.rules, loop.capture.Tree, loop.capture.ReadChunk)
 	require.True(t, loop.classifyChanges(t.Context(), classifier))
 	roles := map[string]pb.ChangeRole{}
-	for change := range loop.changes.all() {
-		roles[change.after.Path] = loop.times.getRole(change.after)
+	for change := range loop.changes.All() {
+		roles[change.After.Path] = loop.times.getRole(change.After)
 	}
 	require.Equal(t, fmt.Sprint(map[string]pb.ChangeRole{
-		"in": roleSource, "m.py": rolePythonSource, "out": roleOutput, ".git/a": roleNone,
-		"__pycache__/new": roleRegenerable, "__pycache__/old": roleRegenerable,
-		"cleaned/__pycache__/old": roleNone, // Nothing was rebuilt there.
+		"in": changeset.RoleSource, "m.py": changeset.RolePythonSource, "out": changeset.RoleOutput, ".git/a": changeset.RoleNone,
+		"__pycache__/new": changeset.RoleRegenerable, "__pycache__/old": changeset.RoleRegenerable,
+		"cleaned/__pycache__/old": changeset.RoleNone, // Nothing was rebuilt there.
 		// A member of an atomic group is never omitted, so neither is its directory.
-		"target": roleNone, "target/a.db": roleOutput, "target/CACHEDIR.TAG": roleRegenerable,
+		"target": changeset.RoleNone, "target/a.db": changeset.RoleOutput, "target/CACHEDIR.TAG": changeset.RoleRegenerable,
 	}), fmt.Sprint(roles))
 }

@@ -1,13 +1,19 @@
 package writeback
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/commitfsm"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/upload"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -30,12 +36,10 @@ type savedPath struct {
 	baseGeneration manifest.Generation
 	diverged       bool
 	hasLocalTime   bool
-	isRetained     bool
-	directoryID    snapshot.DirectoryID
-	changeSetID    string
-	resumedDigest  string
-	// commitGeneration is 0 if the mount has not committed the path, or the generation is unknown.
-	commitGeneration uint64
+	// isMoveTarget is the mark of an earlier release.
+	isMoveTarget  bool
+	directoryID   snapshot.DirectoryID
+	resumedDigest string
 }
 
 // CommitState is what one mount remembers between commits. The caller serializes its use.
@@ -49,34 +53,40 @@ type CommitState struct {
 	mountID     id.Mount
 	workspaceID id.Workspace
 	record      *pb.LocalMount
-	rules       *pathrules.Rules
-	state       *pb.CommitState
-	saved       map[string]savedPath
-	early       earlyUploads
+	// rules has the condition ignoredOutputs, which is that of the last capture whose changes were listed.
+	rules          *pathrules.Rules
+	ignoredOutputs *changeset.IgnoredOutputs
+	// state is the stored form of protocol, with the fields that are not the protocol's.
+	state    *pb.CommitState
+	protocol commitfsm.State
+	saved    map[string]savedPath
+	early    earlyUploads
 
 	indexConversions map[string]indexConversion
 	// checkpointPacks has the packs of the last checkpoint, which the next one can reference.
-	checkpointPacks map[chunk.Hash]*packSet
+	checkpointPacks map[chunk.Hash]*upload.PackSet
 	// isChunkConfirmed has the chunks that repairChunks found in storage, or uploaded. A later loss ends the pin.
 	isChunkConfirmed map[chunk.Hash]bool
-	// isTransient is set for a put, which has no mount to recover, and so stores nothing.
+	// isTransient is set for a call that has no mount to recover, and so stores nothing.
 	isTransient        bool
 	requestDescription string
-	// putPath is the path of a put.
-	putPath string
-	// isRequestUnstored says that the stored state has no open request, and otherwise equals state.
-	isRequestUnstored bool
+	// These three are set only by CommitFiles: the paths of its changes, the arguments that name those, and the preconditions of its unchanged files.
+	sentPaths        map[string]bool
+	requestArguments []string
+	confirmedScopes  []changeset.Scope
+	// proposal is set if the changes are those of a Proposal, whose state is transient too.
+	proposal *Proposal
+	// getReads is nil unless the mount tracks reads.
+	getReads func() *pb.TrackedReads
 	// isRebasingLive is set while a live rebase is planned.
 	isRebasingLive bool
-	// isRequiredOutput is the result of findRequiredOutputs for the commit or rebase that is being planned.
-	isRequiredOutput map[string]bool
 
-	// checkpointedFiles has the checkpointed_file of each saved path that has one.
-	checkpointedFiles map[string]*pb.CheckpointedFile
-	// mayLackChangeSets is set from a restart until recoverChangeSets succeeds.
-	mayLackChangeSets bool
+	// mayLackCopyGroups is set from a restart until recoverCopyGroups succeeds.
+	mayLackCopyGroups bool
 	// mayLackCommits is set from a restart until checkForgottenCommits has found none.
 	mayLackCommits bool
+	// isRecoveredCopy is the argument of MarkRecovered.
+	isRecoveredCopy bool
 
 	base Base
 	// rebasedBase is the generation of the last live rebase, if the cache has it.
@@ -100,9 +110,10 @@ func (w *Writer) OpenCommitState(stored *mountstore.Mount) (*CommitState, error)
 		Writer: w, mountID: stored.ID, workspaceID: workspaceID, record: stored.Record, rules: rules, state: stored.CommitState, saved: map[string]savedPath{},
 	}
 	l.indexConversions, l.requestDescription = map[string]indexConversion{}, commitDescription
-	l.isChunkConfirmed, l.checkpointedFiles = map[chunk.Hash]bool{}, map[string]*pb.CheckpointedFile{}
-	l.migrateRequest()
-	l.forEachPendingID(w.session.Hold)
+	l.isChunkConfirmed = map[chunk.Hash]bool{}
+	commitfsm.MigrateCopyGroups(l.state, stored.SavedPaths)
+	l.protocol = l.decodeProtocol(l.state)
+	l.forEachPendingID(Session.Hold)
 	return l, l.addSaved(stored.SavedPaths)
 }
 
@@ -122,20 +133,11 @@ func (l *CommitState) addSaved(messages []*pb.SavedPath) error {
 			return fmt.Errorf("saved path of mount %s: %w", l.mountID, err)
 		}
 		entries[index] = entry
-		commitGeneration := message.GetCommitGeneration()
-		if !message.GetDiverged() { // An earlier release stored only the base.
-			commitGeneration = max(commitGeneration, message.GetBaseGeneration())
-		}
 		l.saved[entry.Path] = savedPath{
 			baseGeneration: manifest.Generation(message.GetBaseGeneration()), diverged: message.GetDiverged(),
 			hasLocalTime: message.GetHasLocalTime(), directoryID: snapshot.DirectoryID(message.GetDirectoryId()),
-			changeSetID: string(message.GetChangeSetId()), resumedDigest: string(message.GetResumedDigest()),
-			isRetained: message.GetIsRetained() || message.GetDirectoryId() == releasedRetainedID, commitGeneration: commitGeneration,
-		}
-		if file := message.GetCheckpointedFile(); file != nil {
-			l.checkpointedFiles[entry.Path] = file
-		} else {
-			delete(l.checkpointedFiles, entry.Path)
+			resumedDigest: string(message.GetResumedDigest()),
+			isMoveTarget:  message.GetIsRetained() || message.GetDirectoryId() == releasedRetainedID,
 		}
 	}
 	if l.base == nil {
@@ -159,49 +161,56 @@ func (l *CommitState) getMinIndex() uint64 {
 	return max(l.record.GetIndex(), l.state.GetLastIndex(), l.GetRebased().GetIndex())
 }
 
-// update stores the next state, and then adopts it.
+func (l *CommitState) decodeProtocol(state *pb.CommitState) commitfsm.State {
+	return commitfsm.Decode(state, string(l.record.GetDirectory()), max(l.record.GetGeneration(), state.GetRebased().GetGeneration()))
+}
+
+// update stores the next state, and then adopts it. The state of the protocol stays as it is.
 func (l *CommitState) update(update mountstore.Update, durability mountstore.Durability) error {
-	update.DeletesPendingPages = l.state.GetPending().GetPageCount() > 0 && update.State.GetPending() != l.state.GetPending()
-	for _, saved := range update.SavedPaths {
-		if saved.GetCommitGeneration() == 0 {
-			saved.CommitGeneration = l.saved[string(saved.GetEntry().GetPath())].commitGeneration
-		}
-	}
+	return l.updateProtocol(l.protocol, update, durability)
+}
+
+// updateProtocol is update with the next state of the protocol.
+func (l *CommitState) updateProtocol(protocol commitfsm.State, update mountstore.Update, durability mountstore.Durability) error {
+	update.State = copyState(cmp.Or(update.State, l.state))
+	protocol.Encode(update.State)
+	update.DeletesPendingPages = l.protocol.Attempt().GetPageCount() > 0 && protocol.Attempt() != l.protocol.Attempt()
 	if !l.isTransient {
 		if err := l.store.Apply(l.mountID, update, durability); err != nil {
 			return err
 		}
 	}
-	l.forEachPendingID(func(liveID [id.Size]byte) {
-		if update.State.GetPending() != l.state.GetPending() {
-			l.session.Release(liveID)
+	l.forEachPendingID(func(session Session, liveID [id.Size]byte) {
+		if protocol.Attempt() != l.protocol.Attempt() {
+			session.Release(liveID)
 		}
 	})
-	l.state, l.isRequestUnstored = update.State, false
-	l.forEachPendingID(l.session.Hold)
+	l.state, l.protocol = update.State, protocol
+	l.forEachPendingID(Session.Hold)
 	return l.addSaved(update.SavedPaths)
 }
 
-// newState returns the current state without a pending commit.
-func (l *CommitState) newState() *pb.CommitState {
-	return &pb.CommitState{
-		OpenRequest: l.state.GetOpenRequest(), Unreported: l.state.GetUnreported(), Superseding: l.state.GetSuperseding(),
-		LastGeneration: l.state.GetLastGeneration(), LastIndex: l.state.GetLastIndex(), Rebased: l.GetRebased(),
-		ChangeSetCount: l.state.GetChangeSetCount(), ForgottenChangeSetIds: l.state.GetForgottenChangeSetIds(), InheritedMountIds: l.state.GetInheritedMountIds(),
-		AcknowledgedRefusal: l.state.GetAcknowledgedRefusal(), LastAcknowledgementId: l.state.GetLastAcknowledgementId(),
-		LastGenerationBeforeRebase: l.state.GetLastGenerationBeforeRebase(),
-	}
+// newState returns a shallow copy of the current state.
+func (l *CommitState) newState() *pb.CommitState { return copyState(l.state) }
+
+func copyState(state *pb.CommitState) *pb.CommitState {
+	copied := &pb.CommitState{}
+	state.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		copied.ProtoReflect().Set(field, value)
+		return true
+	})
+	return copied
 }
 
-// forEachPendingID visits the request ID and the stage ID of the pending commit, if they exist.
-func (l *CommitState) forEachPendingID(visit func([id.Size]byte)) {
-	command := l.state.GetPending().GetCommand()
+// forEachPendingID visits the request ID and the stage ID of the pending commit, if they exist, with the session of its cell.
+func (l *CommitState) forEachPendingID(visit func(Session, [id.Size]byte)) {
+	command := l.protocol.Attempt().GetCommand()
 	for _, data := range [][]byte{command.GetRequestId(), command.GetCommit().GetPayload().GetStageId(), command.GetCreateWorkspace().GetPayload().GetStageId()} {
 		if len(data) == id.Size {
-			visit([id.Size]byte(data))
+			visit(l.getAttemptWriter().session, [id.Size]byte(data))
 		}
 	}
 }
 
 // Close releases what the pending commit holds, once the mount's record is deleted.
-func (l *CommitState) Close() { l.forEachPendingID(l.session.Release) }
+func (l *CommitState) Close() { l.forEachPendingID(Session.Release) }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/chunk"
@@ -101,9 +102,9 @@ func findDecisions(t *testing.T, l *CommitState, capture *snapshot.Capture) deci
 	changes, skipped, err := l.findSavableChanges(t.Context(), capture)
 	require.NoError(t, err)
 	var savedPaths, skippedPaths, groupedPaths []string
-	for c := range changes.all() {
-		if savedPaths = append(savedPaths, c.after.Path); c.group != nil {
-			groupedPaths = append(groupedPaths, c.after.Path)
+	for c := range changes.All() {
+		if savedPaths = append(savedPaths, c.After.Path); c.Group != nil {
+			groupedPaths = append(groupedPaths, c.After.Path)
 		}
 	}
 	for _, entry := range skipped {
@@ -137,18 +138,18 @@ func TestChangeDecisions(t *testing.T) {
 		"replaced regenerable": {nil, "mkdir __pycache__; echo 1 > __pycache__/a", "rm -r __pycache__; mkdir __pycache__", decisions{saved: "__pycache__/a"}, 1},
 		"excluded":             {[]string{"out/"}, "echo 1 > a", "rm a; mkdir out; echo 22 > out/b", decisions{saved: "a", skipped: "out"}, 1},
 		"excluded with equal content": {
-			[]string{"out/"}, "echo 1 > a; touch -d 2001-01-01 a", "mkdir out; cp a out; rm a", decisions{saved: "a out out/a"}, 2,
+			[]string{"out/"}, "echo 1 > a; touch -d 2001-01-01 a", "mkdir out; cp a out; rm a", decisions{saved: "a", skipped: "out"}, 1,
 		},
 		"excluded with equal size": {
 			[]string{"out/"}, "echo 1 > a; touch -d 2001-01-01 a", "mkdir out; echo 2 > out/a; rm a", decisions{saved: "a", skipped: "out"}, 1,
 		},
 		"excluded copy of a replaced file": {[]string{"out/"}, "echo 1 > a", "mkdir out; cp a out; sed -i s/2/3/ a", decisions{skipped: "out"}, 1},
-		"moved to an excluded name":        {[]string{"*.log"}, "echo 1 > a", "mv a a.log; echo 22 > b.log", decisions{saved: "a a.log", skipped: "b.log"}, 2},
+		"moved to an excluded name":        {[]string{"*.log"}, "echo 1 > a", "mv a a.log; echo 22 > b.log", decisions{saved: "a", skipped: "a.log b.log"}, 1},
 		"backup of an editor":              {[]string{"*.bak"}, "echo 1 > a", "sed -i.bak s/1/2/ a", decisions{saved: "a", skipped: "a.bak"}, 1},
 		"log of a saved database": {[]string{"*-wal"}, database, "echo 1 > m-wal; echo 1 > x-wal", decisions{
 			saved: "m-wal", skipped: "x-wal", grouped: "m-wal",
 		}, 2},
-		"database beside its log": {[]string{"m"}, "", database + "echo 1 > m-wal", decisions{saved: "m m-wal", grouped: "m m-wal"}, 2},
+		"database beside its log": {[]string{"m"}, "", database + "echo 1 > m-wal", decisions{skipped: "m m-wal"}, 2},
 		"marker of a new store": {
 			[]string{"data/"}, "", "mkdir data keys snapshots; echo 1 | tee config data/a",
 			decisions{saved: "config data data/a keys snapshots", grouped: "config data data/a keys snapshots"}, 2,
@@ -175,23 +176,23 @@ func TestRequiredPaths(t *testing.T) {
 	l, _ := editDirectory(t, nil, `mkdir -p v1/d v2 venv 'app/[id]'; touch v1/config v1/d/a.toml v2/config 'app/[id]/page'
 		ln -s v1 current; ln -s v1/d deep; ln -s deep/../config sibling; ln -s ../../v2/config v1/d/link
 		ln -s /usr/bin/python3 venv/python; ln -s loop loop; ln -s v2/later dangling; ln -s .. up`, "")
-	for path, expected := range map[string][]scope{
+	for path, expected := range map[string][]changeset.Scope{
 		"":               {{}},
-		"absent/x":       {{path: "absent/x"}},
-		"current/config": {{path: "current"}, {path: "v1/config"}},
-		"sibling":        {{path: "deep"}, {path: "sibling"}, {path: "v1/config"}},
-		"dangling":       {{path: "dangling"}, {path: "v2/later"}},
-		"v1":             {{path: "v1"}, {path: "v2/config"}},
-		"venv":           {{path: "venv"}},
-		"app/[id]/page":  {{path: "app/[id]/page"}},
-		"deep/*.toml":    {{"v1/d", "*.toml"}, {path: "deep"}},
-		"**/*.toml":      {{"", "**/*.toml"}},
-		"v1/d/l*":        {{"v1/d", "l*"}, {path: "v1/d/link"}, {path: "v2/config"}},
-		"c*/config":      {{"", "c*/config"}, {path: "current"}, {path: "v1"}, {path: "v2/config"}},
-		"c*/d/[a].toml":  {{"", "c*/d/[a].toml"}, {path: "c*/d/[a].toml"}, {path: "current"}, {path: "v1"}, {path: "v2/config"}},
+		"absent/x":       {{Path: "absent/x"}},
+		"current/config": {{Path: "current"}, {Path: "v1/config"}},
+		"sibling":        {{Path: "deep"}, {Path: "sibling"}, {Path: "v1/config"}},
+		"dangling":       {{Path: "dangling"}, {Path: "v2/later"}},
+		"v1":             {{Path: "v1"}, {Path: "v2/config"}},
+		"venv":           {{Path: "venv"}},
+		"app/[id]/page":  {{Path: "app", Glob: "[id]/page"}, {Path: "app/[id]/page"}},
+		"deep/*.toml":    {{Path: "v1/d", Glob: "*.toml"}, {Path: "deep"}},
+		"**/*.toml":      {{Path: "", Glob: "**/*.toml"}},
+		"v1/d/l*":        {{Path: "v1/d", Glob: "l*"}, {Path: "v1/d/link"}, {Path: "v2/config"}},
+		"c*/config":      {{Path: "", Glob: "c*/config"}, {Path: "current"}, {Path: "v1"}, {Path: "v2/config"}},
+		"c*/d/[a].toml":  {{Path: "", Glob: "c*/d/[a].toml"}, {Path: "c*/d/[a].toml"}, {Path: "current"}, {Path: "v1"}, {Path: "v2/config"}},
 		"venv/python":    nil, "loop": nil, "up/x": nil, "*.yaml": nil, "absent/*": nil, "c*/absent": nil, "a[": nil,
 	} {
-		scopes, err := resolveRequiredPaths(l.savedTree, l.savedTree, [][]byte{[]byte(path)})
+		scopes, err := changeset.ResolveRequiredPaths(l.savedTree, l.savedTree, [][]byte{[]byte(path)})
 		require.Equal(t, expected == nil, apierror.HasCode(err, apierror.InvalidArgument), "%q: %v", path, err)
 		require.Equal(t, expected, scopes, path)
 	}

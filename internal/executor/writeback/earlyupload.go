@@ -2,29 +2,17 @@ package writeback
 
 import (
 	"context"
-	"maps"
-	"time"
+	"iter"
 
+	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/executor/upload"
 	"github.com/quillfern/snapws/internal/format/manifest"
-	"github.com/quillfern/snapws/proto/pb"
 )
 
-const (
-	// maxEarlyBytes bounds what a mount uploads between two commits, and so what a run that never commits wastes.
-	maxEarlyBytes = 256 << 20
-	// maxEarlyPartBytes bounds what is lost when a commit interrupts an upload.
-	maxEarlyPartBytes = 64 << 20
-	// maxEarlyAge is half the time for which storage accepts a receipt.
-	maxEarlyAge = 5 * time.Minute
-)
-
-// earlyUploads are the packs that a mount uploaded while its run was working. Storage knows of them only as files
-// without a record, which it deletes when their receipts expire. They are never stored on the executor, and serve one commit.
+// earlyUploads is the work for the next commit that a mount does while its run is working.
 type earlyUploads struct {
-	packs     map[chunk.Hash]*packSet
-	byteCount int64
+	upload.Early
 	// scannedTree is the result of the last prescan, and isUploaded says that nothing of it remains to be uploaded.
 	scannedTree manifest.Tree
 	isUploaded  bool
@@ -53,68 +41,29 @@ func (l *CommitState) Prescan(ctx context.Context, scanner *snapshot.Scanner) (_
 
 // UploadEarly uploads the new chunks of the last Prescan's capture, so that the next commit need not. It proposes nothing.
 func (l *CommitState) UploadEarly(ctx context.Context, capture *snapshot.Capture) error {
-	if l.early.isUploaded || l.early.byteCount >= maxEarlyBytes {
+	if l.early.isUploaded || l.early.IsFull() {
 		return nil
 	}
-	c := &commit{CommitState: l, changes: listContentChanges(l.savedTree, capture.Tree), uploader: l.newUploader(l.workspaceID, l.mountID.Bytes())}
+	c := &commit{CommitState: l, changes: changeset.ListContentChanges(l.savedTree, capture.Tree)}
+	c.uploader = l.uploads.NewUploader(l.workspaceID, l.mountID.Bytes())
 	c.addSources()
-	for _, p := range c.planEarlyParts() {
-		// A failed upload counts too, because storage may hold most of it.
-		l.early.byteCount += p.missingBytes
-		earlyUploadBytes.Add(float64(p.missingBytes))
-		if err := c.uploader.uploadPart(ctx, p, capture.ReadChunk); err != nil {
-			return err
-		}
-		if l.early.packs == nil {
-			l.early.packs = map[chunk.Hash]*packSet{}
-		}
-		for _, m := range p.missing {
-			l.early.packs[m.getRef().Hash] = p.upload
-		}
-	}
-	l.early.isUploaded = true
-	return nil
+	err := l.early.Upload(ctx, c.uploader, c.listChangedEntries(), capture.ReadChunk)
+	l.early.isUploaded = err == nil
+	return err
 }
 
-// planEarlyParts returns the chunks that storage lacks, within maxEarlyBytes. It leaves out what a commit might send inline.
-func (c *commit) planEarlyParts() (parts []*part) {
-	var plannedBytes int64
-	isPlanned := map[chunk.Hash]bool{}
-	for change := range c.changes.all() {
-		for index, ref := range change.after.AllChunks() {
-			_, hasSource := c.uploader.sources[ref.Hash]
-			isCovered := hasSource || isPlanned[ref.Hash] || c.early.packs[ref.Hash] != nil
-			if isCovered || c.early.byteCount+plannedBytes >= maxEarlyBytes {
-				continue
+func (c *commit) listChangedEntries() iter.Seq[manifest.Entry] {
+	return func(yield func(manifest.Entry) bool) {
+		for change := range c.changes.All() {
+			if !yield(change.After) {
+				return
 			}
-			if len(parts) == 0 || parts[len(parts)-1].missingBytes >= maxEarlyPartBytes {
-				parts = append(parts, &part{Delta: &pb.Delta{}, upload: &packSet{earlyStart: time.Now()}})
-			}
-			p := parts[len(parts)-1]
-			p.missing, p.missingBytes = append(p.missing, missingChunk{&change.after, index}), p.missingBytes+int64(ref.Size)
-			isPlanned[ref.Hash], plannedBytes = true, plannedBytes+int64(ref.Size)
 		}
 	}
-	if plannedBytes <= maxInlineCandidateBytes {
-		return nil
-	}
-	return parts
 }
 
 // adoptEarlyUploads gives the mount's early uploads to this commit.
 func (c *commit) adoptEarlyUploads() {
-	if packs := c.early.packs; len(packs) > 0 {
-		maps.DeleteFunc(packs, func(_ chunk.Hash, set *packSet) bool { return time.Since(set.earlyStart) > maxEarlyAge })
-		c.uploader.uploaded = packs
-		isCounted := make(map[chunk.Hash]bool, len(packs))
-		for change := range c.changes.all() {
-			for _, ref := range change.after.AllChunks() {
-				if packs[ref.Hash] != nil && !isCounted[ref.Hash] {
-					isCounted[ref.Hash] = true
-					usedEarlyUploadBytes.Add(float64(ref.Size))
-				}
-			}
-		}
-	}
+	c.early.ShareWith(c.uploader, c.listChangedEntries())
 	c.early = earlyUploads{scannedTree: c.capture.Tree}
 }

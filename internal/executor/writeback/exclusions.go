@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/merge"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/chunk"
@@ -13,107 +15,62 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// Exclude rules leave out only new paths. A path that a rule covers is saved all the same if the run moved it there from
-// a saved path, or if it is in an atomic group that is partly saved or that the rules cover only in part.
+// Exclude rules leave out only new paths. A path that a rule covers is saved all the same if --save names it,
+// or if it is in an atomic group that is partly saved or that the rules cover only in part. A rule for a database covers its logs.
 //
 // findExcludedPaths makes that decision for any capture. Capture only spares the reading of what it would leave out.
 
 const reasonExcluded = "excluded by the workspace's path rules"
 
 // removeExcluded removes and lists the changes that the exclude rules leave out.
-func (l *CommitState) removeExcluded(ctx context.Context, capture *snapshot.Capture, changes changeList) (_ changeList, skipped []*pb.SkippedPath, _ error) {
-	if !l.rules.HasExcludeRules() || !slices.ContainsFunc(changes, func(listed listedChange) bool { return l.isCoveredByExclude(listed.expand()) }) {
-		return changes, nil, nil
+func (l *CommitState) removeExcluded(capture *snapshot.Capture, changes changeset.List) (_ changeset.List, skipped []*pb.SkippedPath) {
+	if !l.rules.HasExcludeRules() {
+		return changes, nil
 	}
-	isMoved, err := l.findMovedPaths(ctx, capture, changes, true)
-	if err != nil {
-		return nil, nil, err
-	}
-	isExcluded := l.findExcludedPaths(capture.Tree, changes, isMoved)
-	changes = slices.DeleteFunc(changes, func(listed listedChange) bool {
+	isExcluded := l.findExcludedPaths(capture.Tree, changes, capture.Included, pathrules.ListMainPaths)
+	changes = slices.DeleteFunc(changes, func(listed changeset.ListedChange) bool {
 		if isExcluded[listed.GetPath()] {
 			skipped = append(skipped, &pb.SkippedPath{Path: []byte(listed.GetPath()), Reason: reasonExcluded})
 		}
 		return isExcluded[listed.GetPath()]
 	})
-	return changes, skipped, nil
+	return changes, skipped
 }
 
-func (l *CommitState) isCoveredByExclude(c change) bool {
-	return !c.before.Exists() && !l.isRetained(c.after.Path) && l.rules.IsExcluded(c.after.Path, c.after.Kind == manifest.Directory)
-}
-
-// findExcludedPaths returns the paths of tree, among changes, that are not saved.
-func (l *CommitState) findExcludedPaths(tree manifest.Tree, changes changeList, isMoved map[string]bool) map[string]bool {
-	isLeftOut := func(c change) bool { return l.isCoveredByExclude(c) && !isMoved[c.after.Path] }
+// findExcludedPaths returns the paths of tree, among changes, that are not saved. listMainPaths returns the members of its group whose rules cover a path too.
+func (l *CommitState) findExcludedPaths(
+	tree manifest.Tree, changes changeset.List, included snapshot.Selection, listMainPaths func(path string) []string,
+) map[string]bool {
+	isLeftOut := func(c changeset.Change) bool {
+		path := c.After.Path
+		isMainExcluded := func(mainPath string) bool {
+			return c.Group.Contains(mainPath) && isCoveredByExclude(l.rules, included, mainPath, false) && (included == nil || !included.Contains(path))
+		}
+		return !c.Before.Exists() && (isCoveredByExclude(l.rules, included, path, c.After.Kind == manifest.Directory) ||
+			c.Group != nil && c.After.Kind == manifest.File && slices.ContainsFunc(listMainPaths(path), isMainExcluded))
+	}
 	isGroupLeftOut := func(group *pathrules.Group) bool {
 		for range group.AllRoots(l.savedTree) {
 			return false
 		}
 		for root := range group.AllRoots(tree) {
 			// A root that is no change is a lock file.
-			if c, isChanged := changes.find(root.Path); isChanged && !isLeftOut(c) {
+			if c, isChanged := changes.Find(root.Path); isChanged && !isLeftOut(c) {
 				return false
 			}
 		}
 		return true
 	}
 	isExcluded, isGroupExcluded := map[string]bool{}, map[*pathrules.Group]bool{}
-	for c := range changes.all() {
-		if _, isKnown := isGroupExcluded[c.group]; c.group != nil && !isKnown {
-			isGroupExcluded[c.group] = isGroupLeftOut(c.group)
+	for c := range changes.All() {
+		if _, isKnown := isGroupExcluded[c.Group]; c.Group != nil && !isKnown {
+			isGroupExcluded[c.Group] = isGroupLeftOut(c.Group)
 		}
-		if isGroupExcluded[c.group] || c.group == nil && isLeftOut(c) {
-			isExcluded[c.after.Path] = true
+		if isGroupExcluded[c.Group] || c.Group == nil && isLeftOut(c) {
+			isExcluded[c.After.Path] = true
 		}
 	}
 	return isExcluded
-}
-
-// findMovedPaths returns the paths of capture to which the run moved saved ones, and the directories above them.
-// Without hashes, it returns at least those.
-func (l *CommitState) findMovedPaths(ctx context.Context, capture *snapshot.Capture, changes changeList, hasHashes bool) (map[string]bool, error) {
-	moves, err := l.findMoves(ctx, capture, changes, hasHashes)
-	return l.listMovedPaths(capture, changes, moves), err
-}
-
-// listMovedPaths is findMovedPaths for the result of findMoves. It omits the backup that an editor makes of a file that stays.
-func (l *CommitState) listMovedPaths(capture *snapshot.Capture, changes changeList, moves map[string]string) map[string]bool {
-	isMoved, origins := map[string]bool{}, l.findDirectoryOrigins(capture, changes)
-	for c := range changes.all() {
-		path := c.after.Path
-		parent, name := manifest.SplitPath(path)
-		// A file of a renamed directory may have been replaced too.
-		isInRenamed := origins[parent] != "" && c.after.Exists() && l.savedTree.Get(manifest.JoinPath(origins[parent], name)).Exists()
-		source, isTarget := moves[path]
-		isBackup := isTarget && isBackupName(path, source) && capture.Tree.Get(source).Kind == manifest.File
-		if isBackup && (l.isCoveredByExclude(c) || !l.isRegenerableIn(path, capture.Tree)) {
-			continue
-		}
-		if isTarget || isInRenamed || origins[path] != "" {
-			isMoved[path] = true
-			for ancestor := range manifest.Ancestors(path) {
-				isMoved[ancestor] = true
-			}
-		}
-	}
-	return isMoved
-}
-
-// findDirectoryOrigins maps each new directory that is a renamed saved one to its saved path.
-func (l *CommitState) findDirectoryOrigins(capture *snapshot.Capture, changes changeList) map[string]string {
-	deleted, origins := map[snapshot.DirectoryID]string{}, map[string]string{}
-	for c := range changes.all() {
-		if c.before.Kind == manifest.Directory && c.after.Kind != manifest.Directory {
-			deleted[l.getSavedDirectoryID(c.before.Path)] = c.before.Path
-		}
-	}
-	for c := range changes.all() {
-		if len(deleted) > 0 && c.after.Kind == manifest.Directory && c.before.Kind != manifest.Directory {
-			origins[c.after.Path] = deleted[capture.GetDirectoryID(c.after.Path)]
-		}
-	}
-	return origins
 }
 
 // Capture captures mount without reading the paths that a commit would exclude.
@@ -126,7 +83,9 @@ func (l *CommitState) Capture(ctx context.Context, mount snapshot.Capturer, opti
 	var prunedKinds sync.Map
 	var isRequired func(path string) bool
 	options.Exclude = func(path string, isDirectory bool) bool {
-		if !l.rules.IsExcluded(path, isDirectory) || options.Saved.Get(path).Exists() || l.isRetained(path) || isRequired != nil && isRequired(path) {
+		isCovered := func(path string) bool { return isCoveredByExclude(l.rules, options.Included, path, isDirectory) }
+		mayBeExcluded := isCovered(path) || !isDirectory && slices.ContainsFunc(pathrules.ListNamedMainPaths(path), isCovered)
+		if !mayBeExcluded || options.Saved.Get(path).Exists() || isRequired != nil && isRequired(path) {
 			return false
 		}
 		prunedKinds.Store(path, isDirectory)
@@ -162,38 +121,54 @@ func (l *CommitState) findRequiredPaths(ctx context.Context, capture *snapshot.C
 		return nil, nil
 	}
 	tree := capture.Tree.Apply(pruned)
-	changes := listContentChanges(l.savedTree, tree)
-	search := l.newMoveSearch(capture, listContentChanges(l.savedTree, capture.Tree), true)
-	if err := search.matchAll(ctx); err != nil {
-		return nil, err
-	}
-	isMoved := l.listMovedPaths(capture, search.changes, search.moves)
-	hasDeletedDirectory := slices.ContainsFunc(changes, func(c listedChange) bool { return c.expand().before.Kind == manifest.Directory })
-	if hasDeletedDirectory || len(search.unmatchedByInode) > 0 {
-		scan, err := capture.ScanMetadata(ctx)
-		if err != nil {
-			return nil, err
-		}
-		tree = scan.Tree
-		changes = listContentChanges(l.savedTree, tree)
-		if isMoved, err = l.findMovedPaths(ctx, scan, changes, false); err != nil {
-			return nil, err
-		}
-	}
+	changes := changeset.ListContentChanges(l.savedTree, tree)
 	classifier := newClassifier(ctx, l.rules, capture, tree, l.savedTree)
 	for index := range changes {
-		changes[index].group = classifier.Classify(changes[index].GetPath()).Group
+		changes[index].Group = classifier.Classify(changes[index].GetPath()).Group
 	}
-	isExcluded := l.findExcludedPaths(tree, changes, isMoved)
+	// Without an extension, only its header proves that a pruned file is a database, so one with a log that no rule covers is read.
+	isExcluded := l.findExcludedPaths(tree, changes, capture.Included, pathrules.ListNamedMainPaths)
 	if classifier.readErr != nil || !slices.ContainsFunc(pruned, func(entry manifest.Entry) bool { return !isExcluded[entry.Path] }) {
 		return nil, classifier.readErr
 	}
 	return func(path string) bool {
 		for ancestor := range manifest.Ancestors(path) {
-			if c, ok := changes.find(ancestor); ok && c.group != nil {
+			if c, ok := changes.Find(ancestor); ok && c.Group != nil {
 				return !isExcluded[ancestor]
 			}
 		}
 		return !isExcluded[path] && tree.Get(path).Exists()
 	}, nil
+}
+
+// checkExcludedResults follows the merge of a rebase. A path that the head has is no longer new, so the next commit would save the mount's excluded
+// content there. That conflicts, unless --ours names the path, one of its excluded directories or a saved member of its group.
+func (l *CommitState) checkExcludedResults(m *merge.Merger, changes changeset.List, choices merge.Choices) {
+	if !l.rules.HasExcludeRules() {
+		return
+	}
+	isExcluded := l.findExcludedPaths(m.Own, changes, nil, pathrules.ListMainPaths)
+	for path := range isExcluded {
+		result := m.GetResult(path)
+		if !result.Exists() || result.Kind == manifest.Directory || result.HasSameContent(m.Head.Get(path)) {
+			continue
+		}
+		isSaved, isChosen := m.Head.Get(path).Exists(), false
+		if c, _ := changes.Find(path); c.Group != nil {
+			for root := range c.Group.AllRoots(m.Head) {
+				isSaved, isChosen = true, isChosen || choices[root.Path] == merge.Ours
+			}
+		}
+		for ancestor := range manifest.Ancestors(path + "/") {
+			isChosen = isChosen || isExcluded[ancestor] && choices[ancestor] == merge.Ours
+		}
+		if isSaved && !isChosen {
+			m.Unresolved[path] = "excluded here and saved upstream, so the next commit would save it; only --ours for this very path allows that"
+		}
+	}
+}
+
+func isCoveredByExclude(rules *pathrules.Rules, included snapshot.Selection, path string, isDirectory bool) bool {
+	isIncluded := included != nil && (included.Contains(path) || isDirectory && included.IsAncestor(path))
+	return !isIncluded && rules.IsExcluded(path, isDirectory)
 }

@@ -5,14 +5,24 @@ import (
 	"fmt"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/commitfsm"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// ComputeGenerationID distinguishes generations that had one number, as after declare-lost or a restore.
-// Callers store it, so its encoding must not change. It returns nil if generation has no digest, as in the result of a commit without changes.
+// ComputeGenerationID distinguishes generations that had one number, in two workspaces or before and after a loss.
+// It returns nil if generation has no digest, as in the result of a commit without changes.
 func ComputeGenerationID(generation *pb.GenerationInfo) []byte {
+	if stored := generation.GetGenerationId(); len(stored) > 0 {
+		return stored
+	}
+	return computeTimeBasedID(generation)
+}
+
+// computeTimeBasedID returns the ID of a generation from before format version 4. An executor of release 53cc2b5 gives it for every generation.
+// Callers store it, so its encoding must not change.
+func computeTimeBasedID(generation *pb.GenerationInfo) []byte {
 	if len(generation.GetDigest()) == 0 {
 		return nil
 	}
@@ -20,17 +30,20 @@ func ComputeGenerationID(generation *pb.GenerationInfo) []byte {
 	return hash[:id.Size]
 }
 
-// ValidateGenerationID accepts an empty generationID.
-func ValidateGenerationID(generationID []byte) error {
-	if len(generationID) != 0 && len(generationID) != id.Size {
-		return apierror.New(apierror.InvalidArgument, "generation_id has %d bytes, expected %d", len(generationID), id.Size)
+// ValidateGenerationID requires an ID with each generation but 0, which has none.
+func ValidateGenerationID(generation uint64, generationID []byte) error {
+	if generation == 0 && len(generationID) > 0 {
+		return apierror.New(apierror.InvalidArgument, "generation_id needs the number of its generation, which is unset or 0")
+	} else if generation > 0 && len(generationID) != id.Size {
+		return apierror.New(apierror.InvalidArgument, "generation_id has %d bytes, expected the %d that came with generation %d",
+			len(generationID), id.Size, generation)
 	}
 	return nil
 }
 
-// CheckGenerationID fails unless expectedID is empty or the ID of generation.
+// CheckGenerationID fails unless expectedID is the ID of generation.
 func CheckGenerationID(generation *pb.GenerationInfo, expectedID []byte) error {
-	if actualID := ComputeGenerationID(generation); len(expectedID) > 0 && !bytes.Equal(actualID, expectedID) {
+	if actualID := ComputeGenerationID(generation); !bytes.Equal(actualID, expectedID) && !bytes.Equal(computeTimeBasedID(generation), expectedID) {
 		return apierror.New(apierror.BaseExpired,
 			"generation %d has ID %x, expected %x: the number belongs to another commit than the one that was read; read the workspace again",
 			generation.GetGeneration(), actualID, expectedID)
@@ -38,10 +51,15 @@ func CheckGenerationID(generation *pb.GenerationInfo, expectedID []byte) error {
 	return nil
 }
 
-// addGenerationID gives the response of a put the ID of generation, if that is the response's generation.
+// addGenerationID gives response the ID of generation, if that is the response's generation.
 func (l *CommitState) addGenerationID(response *pb.CommitResponse, generation *pb.GenerationInfo) *pb.CommitResponse {
-	if l.putPath != "" && response != nil && response.GetGeneration() == generation.GetGeneration() {
+	if response != nil && response.GetGeneration() == generation.GetGeneration() {
 		response.GenerationId = ComputeGenerationID(generation)
 	}
 	return response
+}
+
+// getNewestGenerationID returns the ID of the newest generation that the mount has shown or committed. Release 53cc2b5 stored none.
+func (l *CommitState) getNewestGenerationID() []byte {
+	return commitfsm.GetNewestGeneration(l.record, l.state, nil).ID
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/merge"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
@@ -17,18 +19,18 @@ import (
 func (c *commit) findGitGroups() map[*pathrules.Group]string {
 	directories, isVisited := map[*pathrules.Group]string{}, map[*pathrules.Group]bool{nil: true}
 	for _, listed := range c.changes {
-		if !isVisited[listed.group] {
-			isVisited[listed.group] = true
-			if directory, ok := listed.group.FindGitDirectory(c.savedTree, c.capture.Tree); ok {
-				directories[listed.group] = directory
+		if !isVisited[listed.Group] {
+			isVisited[listed.Group] = true
+			if directory, ok := listed.Group.FindGitDirectory(c.savedTree, c.capture.Tree); ok {
+				directories[listed.Group] = directory
 			}
 		}
 	}
 	return directories
 }
 
-func (c *commit) isGitChange(change change) bool {
-	_, ok := c.gitGroups[change.group]
+func (c *commit) isGitChange(change changeset.Change) bool {
+	_, ok := c.gitGroups[change.Group]
 	return ok
 }
 
@@ -71,31 +73,32 @@ func (l *mergeLoop) checkMergeable(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer m.close()
-	if len(m.unresolved) > 0 {
-		return m.newUnresolvedError(ctx, head.lastGeneration, l.getMergeAdvice())
+	defer m.Close()
+	if len(m.Unresolved) > 0 {
+		return l.newUnresolvedError(ctx, m, head.lastGeneration, l.getMergeAdvice())
 	}
 	return nil
 }
 
 // mergeGitGroups merges the commit's Git directories into m, whose head must be complete.
-func (l *mergeLoop) mergeGitGroups(ctx context.Context, m *merger, head *headReading) error {
+func (l *mergeLoop) mergeGitGroups(ctx context.Context, m *merge.Merger, head *headReading) error {
 	if len(l.gitGroups) == 0 {
 		return nil
 	}
-	classifier := newClassifier(ctx, l.rules, l.capture, l.capture.Tree, l.savedTree, m.head)
+	classifier := newClassifier(ctx, l.rules, l.capture, l.capture.Tree, l.savedTree, m.Head)
 	ownPaths, revertedPaths := map[*pathrules.Group][]string{}, map[*pathrules.Group][]string{}
-	for change := range l.changes.all() {
-		if path := change.after.Path; l.isGitChange(change) {
-			ownPaths[change.group] = append(ownPaths[change.group], path)
+	for change := range l.changes.All() {
+		if path := change.After.Path; l.isGitChange(change) {
+			ownPaths[change.Group] = append(ownPaths[change.Group], path)
 			// A path that was changed and changed back conflicts too (P3).
-			if !change.isDirectory() && l.isStale(head, path) && !l.saved[path].diverged {
-				revertedPaths[change.group] = append(revertedPaths[change.group], path)
+			if !change.IsDirectory() && l.isStale(head, path) && !l.saved[path].diverged {
+				revertedPaths[change.Group] = append(revertedPaths[change.Group], path)
 			}
 		}
 	}
 	for group, paths := range ownPaths {
-		if err := m.mergeGitGroup(ctx, classifier, group, paths, append(listDifferences(l.savedTree, m.head, group), revertedPaths[group]...), neither); err != nil {
+		upstreamPaths := append(merge.ListDifferences(l.savedTree, m.Head, group), revertedPaths[group]...)
+		if err := m.MergeGitGroup(ctx, classifier.Classifier, group, paths, upstreamPaths, merge.Neither); err != nil {
 			return markHeadMoved(err)
 		}
 	}
@@ -103,10 +106,10 @@ func (l *mergeLoop) mergeGitGroups(ctx context.Context, m *merger, head *headRea
 }
 
 // adoptGitMerge prepares the attempt that sends m, which was merged with generation.
-func (l *mergeLoop) adoptGitMerge(m *merger, generation manifest.Generation) {
+func (l *mergeLoop) adoptGitMerge(m *merge.Merger, generation manifest.Generation) {
 	for _, precondition := range l.gitPreconditions {
 		precondition.BaseGeneration = max(precondition.BaseGeneration, uint64(generation))
 	}
 	// The mount keeps its saved entries of these, and so needs no copy of their content.
-	l.changes = slices.DeleteFunc(l.changes, func(listed listedChange) bool { return slices.Contains(m.droppedRefreshes, listed.GetPath()) })
+	l.changes = slices.DeleteFunc(l.changes, func(listed changeset.ListedChange) bool { return slices.Contains(m.DroppedRefreshes, listed.GetPath()) })
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/gitindex"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/chunk"
@@ -18,11 +19,13 @@ type indexConversion struct{ captured, stored manifest.Entry }
 
 // findChanges returns the changes in path order. It leaves out and lists what applyStoreRules does.
 // Afterwards capture has Git's indexes in their stored form.
-func (l *CommitState) findChanges(ctx context.Context, capture *snapshot.Capture) (changeList, []*pb.SkippedPath, error) {
+func (l *CommitState) findChanges(ctx context.Context, capture *snapshot.Capture) (changeset.List, []*pb.SkippedPath, error) {
+	l.bindIgnoredOutputs(ctx, capture)
 	var indexes []manifest.Entry
-	changes := slices.DeleteFunc(removeUnselectedIndexes(capture, listContentChanges(l.savedTree, capture.Tree)), func(listed listedChange) bool {
+	changes := removeUnselectedIndexes(capture, changeset.ListContentChanges(l.savedTree, capture.Tree))
+	changes = slices.DeleteFunc(changes, func(listed changeset.ListedChange) bool {
 		before, after := listed.GetEntries()
-		if !gitindex.IsIndex(capture.Tree, after) {
+		if l.proposal != nil || !gitindex.IsIndex(capture.Tree, after) { // A proposal has the stored form already.
 			return false
 		}
 		indexes = append(indexes, after)
@@ -42,10 +45,12 @@ func (l *CommitState) findChanges(ctx context.Context, capture *snapshot.Capture
 }
 
 // convertChangedIndex replaces a captured index by its stored form, in capture and in changes. That may equal the saved one.
-func (l *CommitState) convertChangedIndex(ctx context.Context, capture *snapshot.Capture, changes changeList, index manifest.Entry) (changeList, error) {
+func (l *CommitState) convertChangedIndex(
+	ctx context.Context, capture *snapshot.Capture, changes changeset.List, index manifest.Entry,
+) (changeset.List, error) {
 	saved := l.savedTree.Get(index.Path)
 	readSaved := sync.OnceValues(func() ([]byte, error) { return l.readSaved(ctx, saved) })
-	position := slices.IndexFunc(changes, func(c listedChange) bool { return c.GetPath() == index.Path })
+	position := slices.IndexFunc(changes, func(c changeset.ListedChange) bool { return c.GetPath() == index.Path })
 	if position < 0 {
 		capture.ReplaceFile(saved, readSaved)
 		return changes, nil
@@ -64,7 +69,7 @@ func (l *CommitState) convertChangedIndex(ctx context.Context, capture *snapshot
 	if !stored.HasSameContent(index) {
 		l.indexConversions[index.Path] = indexConversion{captured: index, stored: stored}
 	}
-	for _, converted := range listContentChanges(manifest.Tree{}.Apply([]manifest.Entry{saved}), manifest.Tree{}.Apply([]manifest.Entry{stored})) {
+	for _, converted := range changeset.ListContentChanges(manifest.Tree{}.Apply([]manifest.Entry{saved}), manifest.Tree{}.Apply([]manifest.Entry{stored})) {
 		changes[position].Difference = converted.Difference
 		return changes, nil
 	}

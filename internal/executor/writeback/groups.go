@@ -8,7 +8,9 @@ import (
 	"sync"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/gitindex"
+	"github.com/quillfern/snapws/internal/executor/merge"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -37,6 +39,14 @@ func newClassifier(ctx context.Context, rules *pathrules.Rules, capture *snapsho
 		}
 		return header
 	}, trees...)
+	tracker := gitindex.NewTracker(gitindex.Source{Tree: capture.Tree, ReadChunk: capture.ReadChunk})
+	c.IsTracked = func(path string) bool {
+		isTracked, err := tracker.IsTracked(ctx, path)
+		if !apierror.HasCode(err, apierror.Busy) && !apierror.HasCode(err, apierror.NotFound) {
+			c.readErr = cmp.Or(c.readErr, err)
+		}
+		return isTracked
+	}
 	return c
 }
 
@@ -55,7 +65,7 @@ func (l *CommitState) newChangeClassifier(ctx context.Context, capture *snapshot
 
 // applyStoreRules gives each change its atomic group. It removes and lists the lock files, and the changes of the groups that were only read.
 // The deletion of a lock file that an earlier release saved is a change.
-func (l *CommitState) applyStoreRules(ctx context.Context, capture *snapshot.Capture, changes changeList) (changeList, []*pb.SkippedPath, error) {
+func (l *CommitState) applyStoreRules(ctx context.Context, capture *snapshot.Capture, changes changeset.List) (changeset.List, []*pb.SkippedPath, error) {
 	classifier := l.newChangeClassifier(ctx, capture)
 	isWritten, specialClasses := map[*pathrules.Group]bool{}, map[string]pathrules.Class{}
 	changedPaths := map[*pathrules.Group][]string{}
@@ -64,16 +74,16 @@ func (l *CommitState) applyStoreRules(ctx context.Context, capture *snapshot.Cap
 		if isPlain[index] {
 			continue
 		}
-		c := listed.expand()
-		class := classifier.Classify(c.after.Path)
-		if class.Role == pathrules.Lock && (!c.after.Exists() || c.before.Kind == manifest.Directory) {
+		c := listed.Expand()
+		class := classifier.Classify(c.After.Path)
+		if class.Role == pathrules.Lock && (!c.After.Exists() || c.Before.Kind == manifest.Directory) {
 			class.Role = pathrules.Data
 		}
-		if changes[index].group = class.Group; class.Role != pathrules.Data {
-			specialClasses[c.after.Path] = class
+		if changes[index].Group = class.Group; class.Role != pathrules.Data {
+			specialClasses[c.After.Path] = class
 		}
 		if class.Role != pathrules.Lock && class.Group != nil {
-			changedPaths[class.Group] = append(changedPaths[class.Group], c.after.Path)
+			changedPaths[class.Group] = append(changedPaths[class.Group], c.After.Path)
 		}
 		if class.Role != pathrules.Lock && class.Group != nil && !isWritten[class.Group] {
 			isRead, err := l.isSideEffectOfRead(ctx, capture, c, class.Role)
@@ -88,16 +98,16 @@ func (l *CommitState) applyStoreRules(ctx context.Context, capture *snapshot.Cap
 		return nil, nil, err
 	}
 	var skipped []*pb.SkippedPath
-	changes = slices.DeleteFunc(changes, func(listed listedChange) bool {
+	changes = slices.DeleteFunc(changes, func(listed changeset.ListedChange) bool {
 		path := listed.GetPath()
 		switch class := specialClasses[path]; {
 		case class.Role == pathrules.Lock:
 			skipped = append(skipped, newSkippedLock(path, class))
-		case queriedBy[listed.group] != "":
-			skipped = append(skipped, &pb.SkippedPath{Path: []byte(path), Reason: readerReasonPrefix + queriedBy[listed.group]})
-		case listed.group == nil || isWritten[listed.group]:
+		case queriedBy[listed.Group] != "":
+			skipped = append(skipped, &pb.SkippedPath{Path: []byte(path), Reason: readerReasonPrefix + queriedBy[listed.Group]})
+		case listed.Group == nil || isWritten[listed.Group]:
 			return false
-		case class.Role != pathrules.GitIndex && listed.expand().after.Exists():
+		case class.Role != pathrules.GitIndex && listed.Expand().After.Exists():
 			skipped = append(skipped, &pb.SkippedPath{Path: []byte(path), Reason: readerReasonPrefix + class.Store})
 		}
 		return true
@@ -106,7 +116,7 @@ func (l *CommitState) applyStoreRules(ctx context.Context, capture *snapshot.Cap
 }
 
 // findPlainChanges examines a large commit in parallel, and marks changes that have neither a group nor a role. It may leave any change unmarked.
-func (l *CommitState) findPlainChanges(ctx context.Context, capture *snapshot.Capture, changes changeList) (isPlain []bool) {
+func (l *CommitState) findPlainChanges(ctx context.Context, capture *snapshot.Capture, changes changeset.List) (isPlain []bool) {
 	isPlain = make([]bool, len(changes))
 	if len(changes) <= manifest.MaxBatchChanges {
 		return isPlain
@@ -150,39 +160,21 @@ func RemoveLockFiles(ctx context.Context, capture *snapshot.Capture) (_ manifest
 }
 
 // isSideEffectOfRead reports whether a query can cause the change of a file that has role.
-func (l *CommitState) isSideEffectOfRead(ctx context.Context, capture *snapshot.Capture, c change, role pathrules.Role) (bool, error) {
+func (l *CommitState) isSideEffectOfRead(ctx context.Context, capture *snapshot.Capture, c changeset.Change, role pathrules.Role) (bool, error) {
 	switch {
-	case c.before.Kind > manifest.File || c.after.Kind > manifest.File:
+	case c.Before.Kind > manifest.File || c.After.Kind > manifest.File:
 		return false, nil
 	case role == pathrules.Log:
-		return c.before.Size == 0 && c.after.Size == 0, nil
+		return c.Before.Size == 0 && c.After.Size == 0, nil
+	case role == pathrules.GitSharedIndex:
+		return !c.Before.Exists(), nil
 	case role == pathrules.GitIndex:
-		return l.isSavedGitIndex(ctx, c.after, func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
+		return merge.IsSameGitIndex(ctx, c.After.Path, l.savedTree, capture.Tree, l.readSaved, func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
 			return readCaptured(ctx, capture, entry)
 		})
 	default:
 		return role == pathrules.Transient, nil
 	}
-}
-
-// fileReader returns the content of a file of one version of the workspace.
-type fileReader func(context.Context, manifest.Entry) ([]byte, error)
-
-// isSavedGitIndex reports whether index differs from the saved one at most in cached data.
-func (l *CommitState) isSavedGitIndex(ctx context.Context, index manifest.Entry, read fileReader) (bool, error) {
-	saved := l.savedTree.Get(index.Path)
-	if saved.Kind != manifest.File || index.Kind != manifest.File || max(saved.Size, index.Size) > maxMergeFileBytes {
-		return false, nil
-	}
-	after, err := read(ctx, index)
-	var before []byte
-	if err == nil {
-		before, err = l.readSaved(ctx, saved)
-	}
-	if apierror.HasCode(err, apierror.Busy) || apierror.HasCode(err, apierror.NotFound) {
-		return false, nil // git is still writing the index, or the saved one was collected after the lease expired.
-	}
-	return err == nil && gitindex.HasSameEntries(before, after), err
 }
 
 func readCaptured(ctx context.Context, capture *snapshot.Capture, entry manifest.Entry) ([]byte, error) {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/merge"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -26,6 +28,7 @@ type headEntry struct {
 	author                                 string
 	labels                                 map[string]string
 	replacedGeneration, requiredGeneration manifest.Generation
+	createdGeneration                      manifest.Generation
 }
 
 // headReading is what a writer has learned about the head, from one or more responses.
@@ -75,7 +78,7 @@ func (h *headReading) add(response *pb.ReadEntriesResponse) error {
 		h.entries[entry.Path] = headEntry{
 			entry: entry, changedGeneration: manifest.Generation(message.GetChangedGeneration()), readGeneration: h.lastGeneration, author: message.GetAuthor(),
 			replacedGeneration: manifest.Generation(message.GetReplacedGeneration()), labels: message.GetLabels(),
-			requiredGeneration: manifest.Generation(message.GetRequiredGeneration()),
+			requiredGeneration: manifest.Generation(message.GetRequiredGeneration()), createdGeneration: manifest.Generation(message.GetCreatedGeneration()),
 		}
 	}
 	for _, inline := range response.GetInlineChunks() {
@@ -111,25 +114,25 @@ func findChangeWithin(changedPaths []string, path string) string {
 	return path
 }
 
-// newUnresolvedError describes the conflicts that a merger left. It fails if it cannot read who changed them.
-func (m *merger) newUnresolvedError(ctx context.Context, headGeneration manifest.Generation, mergeAdvice string) error {
-	paths := sortKeys(m.unresolved)
+// newUnresolvedError describes the conflicts that m left. It fails if it cannot read who changed them.
+func (l *CommitState) newUnresolvedError(ctx context.Context, m *merge.Merger, headGeneration manifest.Generation, mergeAdvice string) error {
+	paths := sortKeys(m.Unresolved)
 	paths = paths[:min(len(paths), MaxReservedPaths)]
 	// A path below a deleted directory has no history of its own, so the directory stands for it.
 	causingPaths := make([]string, len(paths))
 	var upstreamPaths []string
-	for c := range listContentChanges(m.savedTree, m.head).all() {
-		upstreamPaths = append(upstreamPaths, c.after.Path)
+	for c := range changeset.ListContentChanges(m.Saved, m.Head).All() {
+		upstreamPaths = append(upstreamPaths, c.After.Path)
 	}
 	for index, path := range paths {
 		causingPaths[index] = findChangeWithin(upstreamPaths, path)
 		for ancestor := range manifest.Ancestors(path) {
-			if ancestor != "" && m.savedTree.Get(ancestor).Kind == manifest.Directory && m.head.Get(ancestor).Kind != manifest.Directory {
+			if ancestor != "" && m.Saved.Get(ancestor).Kind == manifest.Directory && m.Head.Get(ancestor).Kind != manifest.Directory {
 				causingPaths[index] = ancestor
 			}
 		}
 	}
-	head, err := m.readHead(ctx, slices.Compact(slices.Sorted(slices.Values(causingPaths))))
+	head, err := l.readHead(ctx, slices.Compact(slices.Sorted(slices.Values(causingPaths))))
 	if err != nil {
 		return err
 	}
@@ -141,5 +144,5 @@ func (m *merger) newUnresolvedError(ctx context.Context, headGeneration manifest
 			conflicts[index].Generation, conflicts[index].Author, conflicts[index].Labels = uint64(entry.changedGeneration), entry.author, entry.labels
 		}
 	}
-	return m.newConflictError(conflicts, m.unresolved, mergeAdvice)
+	return l.newConflictError(conflicts, m.Unresolved, mergeAdvice)
 }

@@ -6,9 +6,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/executor/upload"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -18,6 +19,7 @@ import (
 // Import creates a workspace. create lacks the ID and the payload. With a nil captureContent the workspace is empty.
 // source identifies the origin of the content, which a repeat with the same requestKey must share.
 func (w *Writer) Import(ctx context.Context, create *pb.CreateWorkspace, requestKey, source string, captureContent CaptureFunc) (*pb.CreateResponse, error) {
+	create.Source = &pb.CreationSource{}
 	command := newCreateCommand(create, requestKey, createDescription)
 	command.RequestArguments = digestArguments("source " + source)
 	var response *pb.CreateResponse
@@ -27,7 +29,7 @@ func (w *Writer) Import(ctx context.Context, create *pb.CreateWorkspace, request
 		return false, err
 	}
 	if captureContent == nil {
-		err := w.publishTree(ctx, create, id.New[id.Workspace], manifest.Tree{}, nil, nil, submit)
+		err := w.publishTree(ctx, create, manifest.Tree{}, nil, nil, submit)
 		return response, err
 	}
 	if response, err := w.checkNewWorkspace(ctx, command); response != nil || err != nil {
@@ -42,7 +44,7 @@ func (w *Writer) Import(ctx context.Context, create *pb.CreateWorkspace, request
 	if err != nil {
 		return nil, err
 	}
-	if err := w.publishTree(ctx, create, id.New[id.Workspace], tree, capture.ReadChunk, nil, submit); err != nil {
+	if err := w.publishTree(ctx, create, tree, capture.ReadChunk, nil, submit); err != nil {
 		return nil, err
 	}
 	response.Skipped = ListUnimportedPaths(capture, locks)
@@ -55,13 +57,27 @@ func ListUnimportedPaths(capture *snapshot.Capture, locks []*pb.SkippedPath) []*
 }
 
 // CommitToFork saves the content of the mount as a new workspace. It needs no pin, so it works after the lease expired.
-func (l *CommitState) CommitToFork(ctx context.Context, request *pb.CommitRequest, captureMount CaptureFunc) (*pb.CommitResponse, error) {
+func (l *CommitState) CommitToFork(ctx context.Context, request *pb.CommitRequest, captureMount CaptureFunc) (response *pb.CommitResponse, _ error) {
+	err := l.cells.RouteWriter(ctx, request.GetToFork(), true, func(target *Writer) (err error) {
+		response, err = l.commitToForkIn(ctx, target, request, captureMount)
+		return err
+	})
+	return response, err
+}
+
+// commitToForkIn takes the Writer of the fork's cell.
+func (l *CommitState) commitToForkIn(ctx context.Context, target *Writer, request *pb.CommitRequest, captureMount CaptureFunc) (*pb.CommitResponse, error) {
 	create := &pb.CreateWorkspace{Name: request.GetToFork(), Author: request.GetAuthor(), Message: request.GetMessage(), Rules: l.record.GetWorkspace().GetRules()}
+	create.Subject = access.GetSubject(ctx)
+	source := l.record.GetWorkspace()
+	create.Source = &pb.CreationSource{WorkspaceId: source.GetId(), Generation: l.record.GetGeneration(), Name: source.GetName(), RootId: source.GetRootId()}
 	command := newCreateCommand(create, request.GetRequestKey(), describeCommitToFork(l.record.GetWorkspace().GetName()))
-	if earlier, err := l.checkNewWorkspace(ctx, command); err != nil {
+	if earlier, err := target.checkNewWorkspace(ctx, command); err != nil {
 		return nil, err
 	} else if earlier != nil {
-		return &pb.CommitResponse{Workspace: earlier.GetWorkspace(), Generation: earlier.GetGeneration(), Changed: true, Attempts: 1, Replayed: true}, nil
+		return &pb.CommitResponse{
+			Workspace: earlier.GetWorkspace(), Generation: earlier.GetGeneration(), GenerationId: earlier.GetGenerationId(), Changed: true, Attempts: 1, Replayed: true,
+		}, nil
 	}
 	capture, err := captureMount(ctx)
 	if err != nil {
@@ -72,7 +88,8 @@ func (l *CommitState) CommitToFork(ctx context.Context, request *pb.CommitReques
 	if err != nil {
 		return nil, err
 	}
-	if err := l.checkBase(changes); err != nil {
+	c := &commit{CommitState: l, request: request, capture: capture, changes: changes, skipped: skipped}
+	if err := cmp.Or(l.checkBase(changes), c.checkMoves(ctx)); err != nil {
 		return nil, err
 	}
 	// The fork gets a store that was only read as the mount has it, because its saved version may have been collected.
@@ -88,16 +105,20 @@ func (l *CommitState) CommitToFork(ctx context.Context, request *pb.CommitReques
 		response, err = l.submitFork(ctx, command, skipped)
 		return l.HasPending(), err
 	}
+	if target != l.Writer {
+		if l.storage.GetFenceIndex() > 0 {
+			create.Source.Generation = 1 // The mount's number may be that of a lost generation.
+		}
+		if err = l.addAncestors(ctx, create.Source); err == nil {
+			err = target.publishTree(ctx, create, tree, read, nil, submit)
+		}
+		return response, err
+	}
 	if hasParent, err := l.publishDifference(ctx, create, tree, read, submit); hasParent {
 		return response, err
 	}
-	err = l.publishTree(ctx, create, l.newIDWithOrigin, tree, read, l.newPackSharing(tree), submit)
+	err = l.publishTree(ctx, create, tree, read, l.newPackSharing(tree), submit)
 	return response, err
-}
-
-// newIDWithOrigin returns the ID for a fork that has content of the mount's workspace, and inherits none of it.
-func (l *CommitState) newIDWithOrigin() id.Workspace {
-	return id.NewWithOrigin(l.workspaceID, l.record.GetGeneration())
 }
 
 // publishDifference is publishTree for a workspace that inherits the mount's base, and sends only what differs from it.
@@ -105,41 +126,37 @@ func (l *CommitState) newIDWithOrigin() id.Workspace {
 func (l *CommitState) publishDifference(
 	ctx context.Context, create *pb.CreateWorkspace, tree manifest.Tree, read snapshot.ChunkReader, submit func() (isPending bool, _ error),
 ) (hasParent bool, err error) {
-	if len(l.record.GetKeyedDigest()) == 0 || !l.storage.IsActive(format.StateVersion2) {
+	if len(l.record.GetKeyedDigest()) == 0 {
 		return false, nil
 	}
 	if err := manifest.ValidateTotals(int64(tree.Len()), tree.TotalBytes()); err != nil {
 		return true, err
 	}
 	generation, sharing := manifest.Generation(l.record.GetGeneration()), l.newCommittedSharing()
-	writes := func(yield func(write) bool) {
+	writes := func(yield func(upload.Write) bool) {
 		for _, entry := range manifest.Diff(l.base.Tree(), tree) {
-			if !yield(write{entry: entry}) {
+			if !yield(upload.Write{Entry: entry}) {
 				return
 			}
 		}
 	}
-	newID := func() id.Workspace { return id.NewWithUploadSource(l.workspaceID) }
-	if l.base.Tree().Len() == 0 && len(l.saved)+l.savedTree.Len() > 0 { // Storage records no empty parent, but the fork has what the mount committed.
-		newID = l.newIDWithOrigin
-	}
 	_, err = retryExpired(func() (isPending bool, err error) {
-		u := l.newUploader(newID(), nil)
-		u.owner = l.workspaceID.Bytes()
-		u.sharing, sharing = sharing, nil
-		u.parent, create.WorkspaceId = l.record, u.workspaceID.Bytes()
+		u := l.uploads.NewUploader(l.NewWorkspaceID(), nil)
+		u.Owner = l.workspaceID.Bytes()
+		u.Sharing, sharing = sharing, nil
+		u.Parent, create.WorkspaceId = l.record, u.WorkspaceID.Bytes()
 		rootID, _ := id.FromBytes[id.Workspace](l.record.GetWorkspace().GetRootId()) // It is zero unless the parent is a fork.
 		l.RecordCachedName(&pb.WorkspaceInfo{Name: create.GetName(), Id: create.WorkspaceId, RootId: cmp.Or(rootID, l.workspaceID).Bytes()})
 		for before, after := range manifest.Diff(l.base.Tree(), tree) {
-			u.addSource(generation, before)
-			u.expectedBytes += after.Size
+			u.AddSource(generation, before)
+			u.ExpectedBytes += after.Size
 		}
-		create.Payload, err = u.buildPayload(ctx, writes, read)
+		create.Payload, err = u.BuildPayload(ctx, writes, read)
 		if hasParent = !apierror.HasCode(err, apierror.NotFound); err == nil {
 			isPending, err = submit()
 		}
 		if !isPending {
-			u.releaseStage()
+			u.ReleaseStage()
 		}
 		return isPending, err
 	})
@@ -170,24 +187,24 @@ func (w *Writer) checkNewWorkspace(ctx context.Context, command *pb.Command) (*p
 // publishTree uploads tree, completes create with it, and calls submit, which reports whether a pending commit still needs the upload.
 // It uses sharing, which may be nil, only for its first attempt.
 func (w *Writer) publishTree(
-	ctx context.Context, create *pb.CreateWorkspace, newID func() id.Workspace,
-	tree manifest.Tree, read snapshot.ChunkReader, sharing *packSharing, submit func() (isPending bool, _ error),
+	ctx context.Context, create *pb.CreateWorkspace, tree manifest.Tree,
+	read snapshot.ChunkReader, sharing *upload.Sharing, submit func() (isPending bool, _ error),
 ) error {
 	if err := manifest.ValidateTotals(int64(tree.Len()), tree.TotalBytes()); err != nil {
 		return err
 	}
-	writes := convertAll(tree.All(), func(entry manifest.Entry) write { return write{entry: entry} })
+	writes := convertAll(tree.All(), func(entry manifest.Entry) upload.Write { return upload.Write{Entry: entry} })
 	_, err := retryExpired(func() (isPending bool, err error) {
-		u := w.newUploader(newID(), nil)
-		u.owner = []byte(create.GetName())
-		w.RecordCachedName(&pb.WorkspaceInfo{Name: create.GetName(), Id: u.workspaceID.Bytes()})
-		u.sharing, sharing = sharing, nil
-		create.WorkspaceId, u.expectedBytes = u.workspaceID.Bytes(), tree.TotalBytes()
-		if create.Payload, err = u.buildPayload(ctx, writes, read); err == nil {
+		u := w.uploads.NewUploader(w.NewWorkspaceID(), nil)
+		u.Owner = []byte(create.GetName())
+		w.RecordCachedName(&pb.WorkspaceInfo{Name: create.GetName(), Id: u.WorkspaceID.Bytes()})
+		u.Sharing, sharing = sharing, nil
+		create.WorkspaceId, u.ExpectedBytes = u.WorkspaceID.Bytes(), tree.TotalBytes()
+		if create.Payload, err = u.BuildPayload(ctx, writes, read); err == nil {
 			isPending, err = submit()
 		}
 		if !isPending {
-			u.releaseStage()
+			u.ReleaseStage()
 		}
 		return isPending, err
 	})
@@ -196,5 +213,8 @@ func (w *Writer) publishTree(
 
 // NewCreateResponse converts the result of a command that creates a workspace.
 func NewCreateResponse(result *pb.Result) *pb.CreateResponse {
-	return &pb.CreateResponse{Workspace: result.GetWorkspace().GetName(), Generation: result.GetGeneration().GetGeneration(), Replayed: result.GetReplayed()}
+	return &pb.CreateResponse{
+		Workspace: result.GetWorkspace().GetName(), Generation: result.GetGeneration().GetGeneration(), Replayed: result.GetReplayed(),
+		GenerationId: ComputeGenerationID(result.GetGeneration()), ExpiresNs: result.GetWorkspace().GetExpiresNs(),
+	}
 }

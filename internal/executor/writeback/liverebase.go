@@ -7,11 +7,13 @@ import (
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/gitindex"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -134,7 +136,7 @@ func (p *LivePlan) findTarget() {
 	for before, after := range manifest.Diff(p.From, result) {
 		path := after.Path
 		parent, _ := manifest.SplitPath(path)
-		_, isOwnChange := p.ownChanges.find(path)
+		_, isOwnChange := p.ownChanges.Find(path)
 		isDecided := isOwnChange || !after.Equal(head.Get(path))
 		hasParent := parent == "" || p.From.Get(parent).Kind == manifest.Directory && result.Get(parent).Kind == manifest.Directory
 		switch isTimeOnly := before.HasSameContent(after); {
@@ -224,7 +226,7 @@ func (p *LivePlan) IsAncestor(path string) bool { return p.isAncestor[path] || p
 // CheckCurrent returns busy unless the plan still holds for the mount, whose run is frozen.
 func (p *LivePlan) CheckCurrent(ctx context.Context) error {
 	for path := range p.isChanged {
-		if isInGitDirectory(path) && p.From.Get(path+".lock").Exists() && !p.isChanged[path+".lock"] {
+		if changeset.IsInGitDirectory(path) && p.From.Get(path+".lock").Exists() && !p.isChanged[path+".lock"] {
 			return apierror.New(apierror.Busy, "Git has locked %q, and the rebase must change it", path)
 		}
 	}
@@ -248,7 +250,7 @@ func (p *LivePlan) listAdoptedDirectories() map[string]snapshot.DirectoryID {
 	}
 	directoryIDs := map[string]snapshot.DirectoryID{}
 	for path := range candidates {
-		if p.From.Get(path).Kind == manifest.Directory && head.Get(path).Kind == manifest.Directory && !isBelowAny(path+"/", isStillReplaced) {
+		if p.From.Get(path).Kind == manifest.Directory && head.Get(path).Kind == manifest.Directory && !changeset.IsBelowAny(path+"/", isStillReplaced) {
 			if directoryID := p.capture.GetDirectoryID(path); directoryID != p.state.getSavedDirectoryID(path) {
 				directoryIDs[path] = directoryID
 			}
@@ -292,19 +294,9 @@ func (p *LivePlan) ListSavedPaths(newDirectoryIDs map[string]snapshot.DirectoryI
 		path := string(message.GetEntry().GetPath())
 		message.DirectoryId, messages[path] = uint64(cmp.Or(directoryIDs[path], l.saved[path].directoryID)), message
 	}
-	for path, isRetained := range p.isRetained {
-		target := p.To.Get(path)
-		if !isRetained || !target.Exists() || target.HasSameContent(head.Get(path)) || target.Kind == manifest.Directory && head.Get(path).Exists() {
-			continue
-		}
-		addPath(path)
-		if messages[path].IsRetained = true; target.Kind == manifest.File && head.Get(path).Kind != manifest.Directory {
-			messages[path].DirectoryId = uint64(cmp.Or(directoryIDs[path], p.capture.FindFileOrigin(path).ID))
-		}
-	}
 	for path, message := range messages {
-		if !p.hasEndedChange(path, head) {
-			message.ChangeSetId, message.CheckpointedFile = []byte(l.saved[path].changeSetID), l.checkpointedFiles[path]
+		if target := p.To.Get(path); !target.HasSameContent(head.Get(path)) {
+			message.ResumedDigest = rebaseResumedDigest(l.saved[path].resumedDigest, p.From.Get(path), target)
 		}
 	}
 	return slices.Collect(convertAll(slices.Values(sortKeys(messages)), func(path string) *pb.SavedPath { return messages[path] }))
@@ -313,6 +305,7 @@ func (p *LivePlan) ListSavedPaths(newDirectoryIDs map[string]snapshot.DirectoryI
 // FinishLiveRebase stores the commit state of a journal whose steps are durable. If a crash loses the write, the journal supplies it again.
 // A journal without steps was never written, so its state is synced.
 func (l *CommitState) FinishLiveRebase(journal *pb.UpdateJournal) error {
+	failpoint.Reach("liverebase.step")
 	state := l.newState()
 	state.Rebased = journal.GetBase()
 	durability := mountstore.Deferred

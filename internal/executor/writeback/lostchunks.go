@@ -7,14 +7,13 @@ import (
 	"log/slog"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/packclient"
-	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/executor/cache"
+	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/merge"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/executor/upload"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -52,13 +51,13 @@ func (l *CommitState) repairCapturedChunks(ctx context.Context, capture *snapsho
 }
 
 // repairMergedChunks uploads the lost chunks that are in the results of m.
-func (l *mergeLoop) repairMergedChunks(ctx context.Context, m *merger) error {
+func (l *mergeLoop) repairMergedChunks(ctx context.Context, m *merge.Merger) error {
 	var merged []manifest.Entry
-	for path := range m.merged {
-		merged = append(merged, m.entries[path])
+	for path := range m.Merged {
+		merged = append(merged, m.Entries[path])
 	}
-	for _, tree := range []manifest.Tree{m.head, l.base.Tree()} {
-		if err := l.repairChunks(ctx, slices.Values(merged), m.readChunk, tree.All()); err != nil {
+	for _, tree := range []manifest.Tree{m.Head, l.base.Tree()} {
+		if err := l.repairChunks(ctx, slices.Values(merged), m.ReadChunk, tree.All()); err != nil {
 			return err
 		}
 	}
@@ -88,7 +87,7 @@ func (w *Writer) RepairFromSource(ctx context.Context, mountID id.Mount, pinned 
 func (l *CommitState) listLocalFiles(capture *snapshot.Capture) iter.Seq[manifest.Entry] {
 	return func(yield func(manifest.Entry) bool) {
 		for entry := range capture.Tree.All() {
-			isLocal := entry.Path == l.putPath || capture.HasLocalData(entry.Path) && isSelected(capture, entry.Path)
+			isLocal := l.sentPaths[entry.Path] || capture.HasLocalData(entry.Path) && changeset.IsSelected(capture, entry.Path)
 			if isLocal && !yield(entry) {
 				return
 			}
@@ -109,11 +108,11 @@ func (l *CommitState) uploadLostChunks(ctx context.Context, local iter.Seq[manif
 	if !l.storage.MayHaveLostChunks() || l.record.GetReadOnly() {
 		return nil
 	}
-	copies := map[chunk.Hash]missingChunk{}
+	copies := map[chunk.Hash]upload.Chunk{}
 	for entry := range local {
 		for index, hash := range entry.Chunks {
 			if !l.isChunkConfirmed[hash] {
-				copies[hash] = missingChunk{&entry, index}
+				copies[hash] = upload.Chunk{Entry: &entry, Index: index}
 			}
 		}
 	}
@@ -124,26 +123,27 @@ func (l *CommitState) uploadLostChunks(ctx context.Context, local iter.Seq[manif
 	isShared := map[chunk.Hash]bool{}
 	for entry := range stored {
 		for _, hash := range entry.Chunks {
-			if copies[hash].entry != nil && !isShared[hash] {
+			if copies[hash].Entry != nil && !isShared[hash] {
 				isShared[hash], shared = true, append(shared, hash)
 			}
 		}
 	}
-	for hashes := range slices.Chunk(shared, min(packclient.MaxResolveCount, maxPartBytes/chunk.MaxSize)) {
+	for hashes := range slices.Chunk(shared, min(packclient.MaxResolveCount, upload.GetMaxAttachedCount())) {
 		lost, err := l.listLostChunks(ctx, hashes)
 		if err != nil {
 			return err
 		}
-		p, isUnavailable := &part{Delta: &pb.Delta{}, upload: &packSet{}}, map[chunk.Hash]bool{}
+		var available []upload.Chunk
+		isUnavailable := map[chunk.Hash]bool{}
 		for _, hash := range lost {
 			m := copies[hash]
-			if _, err := read(ctx, *m.entry, m.index, nil); errors.Is(err, cache.ErrMissing) {
+			if _, err := read(ctx, *m.Entry, m.Index, nil); errors.Is(err, cache.ErrMissing) {
 				isUnavailable[hash] = true
 			} else {
-				p.missing, p.missingBytes = append(p.missing, m), p.missingBytes+int64(m.getRef().Size)
+				available = append(available, m)
 			}
 		}
-		if err := l.attachChunks(ctx, p, read); err != nil {
+		if err := l.attachChunks(ctx, available, read); err != nil {
 			return err
 		}
 		for _, hash := range hashes {
@@ -153,52 +153,23 @@ func (l *CommitState) uploadLostChunks(ctx context.Context, local iter.Seq[manif
 	return nil
 }
 
-// listLostChunks returns all of hashes if a node of an earlier release answers. For a fork, whose repair would then be refused, it asks another node.
 func (l *CommitState) listLostChunks(ctx context.Context, hashes []chunk.Hash) ([]chunk.Hash, error) {
 	request := &pb.ListLostChunksRequest{WorkspaceId: l.workspaceID.Bytes(), Hashes: chunk.JoinHashes(hashes)}
-	return storageclient.Read(ctx, l.storage, func(ctx context.Context, api pbconnect.StorageServiceClient) ([]chunk.Hash, error) {
-		response, err := api.ListLostChunks(ctx, request)
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			if l.isFork() {
-				return nil, apierror.New(apierror.Unavailable, "listing the lost chunks of a fork needs an upgraded storage node")
-			}
-			return hashes, nil
-		} else if err != nil {
-			return nil, err
-		}
-		return chunk.ParseHashes(response.GetHashes())
-	})
+	response, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.ListLostChunks, request)
+	if err != nil {
+		return nil, err
+	}
+	return chunk.ParseHashes(response.GetHashes())
 }
 
-func (l *CommitState) isFork() bool { return len(l.record.GetWorkspace().GetRootId()) > 0 }
-
-// attachChunks adds the missing chunks of p to the workspace through a stage that is never published.
-// The workspace keeps an aborted stage's packs, and collection keeps each chunk that a retained generation references.
-func (l *CommitState) attachChunks(ctx context.Context, p *part, read snapshot.ChunkReader) error {
-	if len(p.missing) == 0 {
+func (l *CommitState) attachChunks(ctx context.Context, chunks []upload.Chunk, read snapshot.ChunkReader) error {
+	if len(chunks) == 0 {
 		return nil
 	}
-	u := l.newUploader(l.workspaceID, l.mountID.Bytes())
-	defer l.session.RenewSoon()
-	_, err := retryExpired(func() (*pb.Payload, error) {
-		defer u.releaseStage()
-		payload, err := u.openStage(ctx)
-		if err == nil { // The empty batch checks the pin before any upload.
-			err = u.stageBatch(ctx, payload, &pb.StageDelta{})
-		}
-		if err == nil && l.isFork() { // The collector of an earlier release removes a fork's copy of an inherited row's chunk.
-			err = l.storage.RequireVersion(ctx, format.StateVersion3, "repairing the lost content of a fork")
-		}
-		if p.Packs = nil; err == nil {
-			err = u.uploadPart(ctx, p, read)
-		}
-		if err == nil {
-			err = u.stageBatch(ctx, payload, &pb.StageDelta{Delta: p.Delta})
-		}
-		return payload, err
-	})
+	u := l.uploads.NewUploader(l.workspaceID, l.mountID.Bytes())
+	byteCount, err := retryExpired(func() (int64, error) { return u.AttachChunks(ctx, chunks, read) })
 	if err == nil {
-		slog.Info("uploaded lost chunks", "workspace", l.record.GetWorkspace().GetName(), "chunk_count", len(p.missing), "byte_count", p.missingBytes)
+		slog.Info("uploaded lost chunks", "workspace", l.record.GetWorkspace().GetName(), "chunk_count", len(chunks), "byte_count", byteCount)
 	}
 	return err
 }

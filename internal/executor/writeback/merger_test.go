@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/quillfern/snapws/internal/executor/merge"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -24,7 +25,7 @@ func captureMount(t *testing.T, mount *directoryMount) *snapshot.Capture {
 }
 
 // newTestLoop returns the merge loop of a mount that ran ownScript, and a merger whose head is the result of upstreamScript.
-func newTestLoop(t *testing.T, mode pb.MergeMode, baseScript, ownScript, upstreamScript string) (*mergeLoop, *merger) {
+func newTestLoop(t *testing.T, mode pb.MergeMode, baseScript, ownScript, upstreamScript string) (*mergeLoop, *merge.Merger) {
 	l, mount := editDirectory(t, nil, baseScript, ownScript)
 	l.Writer, l.record = &Writer{mergeBytes: semaphore.NewWeighted(getMaxMergeBytes())}, &pb.LocalMount{Generation: 1}
 	l.indexConversions = map[string]indexConversion{}
@@ -35,8 +36,8 @@ func newTestLoop(t *testing.T, mode pb.MergeMode, baseScript, ownScript, upstrea
 	c.changes, _, err = l.findSavableChanges(t.Context(), c.capture)
 	require.NoError(t, err)
 	c.gitGroups = c.findGitGroups()
-	loop := &mergeLoop{commit: c, contents: l.newContentCache(c.capture)}
-	return loop, loop.contents.newMerger(mode, upstream.Tree, func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
+	loop := &mergeLoop{commit: c, own: l.newMergeMount(c.capture, nil)}
+	return loop, loop.own.NewMerger(mode, upstream.Tree, func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
 		return readCaptured(ctx, upstream, entry)
 	})
 }
@@ -44,13 +45,13 @@ func newTestLoop(t *testing.T, mode pb.MergeMode, baseScript, ownScript, upstrea
 // mergeOutcome lists paths, separated by spaces. A deletion has the prefix "-", and merged content follows "=".
 type mergeOutcome struct{ written, skipped, unresolved string }
 
-func describeMerge(m *merger) mergeOutcome {
-	if len(m.unresolved) > 0 {
-		return mergeOutcome{unresolved: strings.Join(sortKeys(m.unresolved), " ")}
+func describeMerge(m *merge.Merger) mergeOutcome {
+	if len(m.Unresolved) > 0 {
+		return mergeOutcome{unresolved: strings.Join(sortKeys(m.Unresolved), " ")}
 	}
 	var written, skipped []string
-	for _, entry := range m.listEntries() {
-		if content, isMerged := m.merged[entry.Path]; isMerged {
+	for _, entry := range m.ListEntries() {
+		if content, isMerged := m.Merged[entry.Path]; isMerged {
 			written = append(written, entry.Path+"="+strings.Join(strings.Fields(string(content)), ","))
 		} else if !entry.Exists() {
 			written = append(written, "-"+entry.Path)
@@ -58,7 +59,7 @@ func describeMerge(m *merger) mergeOutcome {
 			written = append(written, entry.Path)
 		}
 	}
-	for _, entry := range m.skipped {
+	for _, entry := range m.Skipped {
 		skipped = append(skipped, string(entry.GetPath()))
 	}
 	return mergeOutcome{written: strings.Join(written, " "), skipped: strings.Join(skipped, " ")}
@@ -66,9 +67,10 @@ func describeMerge(m *merger) mergeOutcome {
 
 func TestMergeDecisions(t *testing.T) {
 	const none, text, union = pb.MergeMode_MERGE_MODE_NONE, pb.MergeMode_MERGE_MODE_TEXT, pb.MergeMode_MERGE_MODE_UNION
+	const neither, ours, theirs = merge.Neither, merge.Ours, merge.Theirs
 	for name, c := range map[string]struct {
 		mode                pb.MergeMode
-		choice              side
+		choice              merge.Side
 		base, own, upstream string
 		expected            mergeOutcome
 	}{
@@ -89,15 +91,10 @@ func TestMergeDecisions(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			loop, m := newTestLoop(t, c.mode, c.base, c.own, c.upstream)
-			m.choices[""] = c.choice
-			for change := range loop.changes.all() {
-				if change.before.HasSameContent(m.head.Get(change.after.Path)) {
-					m.entries[change.after.Path] = change.after
-				} else {
-					require.NoError(t, m.mergeChange(t.Context(), change))
-				}
-			}
-			m.mergeStructure()
+			require.NoError(t, m.Rebase(t.Context(), merge.RebaseInput{
+				Changes: loop.changes.All(), Choices: merge.Choices{"": c.choice},
+				Classifier: newClassifier(t.Context(), loop.rules, loop.capture, m.Own, m.Saved, m.Head).Classifier,
+			}))
 			require.Equal(t, c.expected, describeMerge(m))
 		})
 	}
@@ -128,18 +125,18 @@ func TestGitMergeDecisions(t *testing.T) {
 		},
 		"a branch behind a symbolic ref": {"echo ref: refs/heads/d/a > refs/heads/main",
 			": > MERGE_HEAD", "echo 2 > refs/heads/d/a", mergeOutcome{unresolved: "refs"}},
-		"scratch beside a deletion": {"echo 0 > $x", "echo 1 > FETCH_HEAD", "rm $x", mergeOutcome{skipped: "FETCH_HEAD"}},
-		"a deletion beside scratch": {"echo 0 > $x", "rm $x", "echo 2 > FETCH_HEAD", mergeOutcome{written: "-" + object}},
-		"an empty packed-refs":      {"", "echo '# pack-refs with: peeled' > packed-refs", "echo 2 > refs/a", mergeOutcome{written: "packed-refs"}},
+		"FETCH_HEAD beside a deletion": {"echo 0 > $x", "echo 1 > FETCH_HEAD", "rm $x", mergeOutcome{unresolved: "objects"}},
+		"a deletion beside FETCH_HEAD": {"echo 0 > $x", "rm $x", "echo 2 > FETCH_HEAD", mergeOutcome{unresolved: "FETCH_HEAD"}},
+		"an empty packed-refs":         {"", "echo '# pack-refs with: peeled' > packed-refs", "echo 2 > refs/a", mergeOutcome{written: "packed-refs"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			loop, m := newTestLoop(t, pb.MergeMode_MERGE_MODE_NONE, base+c.base, variables+c.own, variables+c.upstream)
 			require.Equal(t, []string{""}, slices.Collect(maps.Values(loop.gitGroups)))
 			require.NoError(t, loop.mergeGitGroups(t.Context(), m, &headReading{}))
-			m.mergeStructure()
+			require.NoError(t, m.Finish(t.Context()))
 			require.Equal(t, c.expected, describeMerge(m))
-			if len(m.unresolved) == 0 {
-				require.NoError(t, m.head.Apply(m.listEntries()).ValidateSince(m.head))
+			if len(m.Unresolved) == 0 {
+				require.NoError(t, m.Head.Apply(m.ListEntries()).ValidateSince(m.Head))
 			}
 		})
 	}
@@ -149,14 +146,14 @@ func TestGitMergeDecisions(t *testing.T) {
 func TestMergedProposal(t *testing.T) {
 	loop, m := newTestLoop(t, pb.MergeMode_MERGE_MODE_UNION, "echo 1 | tee a b", "echo 2 | tee -a a b", "echo 3 >> a")
 	head := &headReading{lastGeneration: 7, entries: map[string]headEntry{"a": {changedGeneration: 5, readGeneration: 6}}}
-	merged, _ := loop.changes.find("a")
-	require.NoError(t, m.mergeChange(t.Context(), merged))
-	m.entries["b"] = loop.capture.Tree.Get("b")
+	merged, _ := loop.changes.Find("a")
+	require.NoError(t, m.MergeChange(t.Context(), merged))
+	m.Entries["b"] = loop.capture.Tree.Get("b")
 	p := loop.newMergedProposal(m, head)
 
 	bases := map[string]manifest.Generation{}
 	for w := range p.writes {
-		bases[w.entry.Path] = w.baseGeneration
+		bases[w.Entry.Path] = w.BaseGeneration
 	}
 	require.Equal(t, map[string]manifest.Generation{"a": 6, "b": 1}, bases)
 	saved := applyResult(slices.Collect(p.savedPaths), &pb.Result{Generation: &pb.GenerationInfo{Generation: 8}}, &pb.CommitResponse{})
@@ -171,6 +168,6 @@ func TestListDifferences(t *testing.T) {
 	for _, counts := range [][2]string{{"3", "3"}, {"400", "3"}, {"3", "400"}, {"400", "400"}} {
 		l, mount := editDirectory(t, nil, "mkdir g other; (cd g; touch a b $(seq "+counts[0]+"))",
 			"rm g/a; echo 1 | tee g/b g/c; touch g/1; cd other; touch $(seq "+counts[1]+")")
-		require.Equal(t, []string{"g/a", "g/b", "g/c"}, listDifferences(l.savedTree, captureMount(t, mount).Tree, pathrules.NewSubtreeGroup("g")), counts)
+		require.Equal(t, []string{"g/a", "g/b", "g/c"}, merge.ListDifferences(l.savedTree, captureMount(t, mount).Tree, pathrules.NewSubtreeGroup("g")), counts)
 	}
 }

@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/commitfsm"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/executor/session"
 	"github.com/quillfern/snapws/internal/format/id"
@@ -19,9 +22,19 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
+// fixedResultStorage answers every proposal with result.
+type fixedResultStorage struct {
+	Storage
+	result *pb.Result
+}
+
+func (s fixedResultStorage) Propose(context.Context, *pb.ProposeRequest) (*pb.ProposeResponse, error) {
+	return &pb.ProposeResponse{Result: s.result}, nil
+}
+
 // reopenCommitState returns the state of the only mount, as a restarted executor finds it.
 func reopenCommitState(t *testing.T, w *Writer) *CommitState {
-	mounts, err := w.store.Load()
+	mounts, err := w.store.(*mountstore.Store).Load()
 	require.NoError(t, err)
 	l, err := w.OpenCommitState(mounts[0])
 	require.NoError(t, err)
@@ -40,11 +53,11 @@ func newPendingState(t *testing.T, fileCount int) *CommitState {
 	pending := &pb.PendingCommit{Command: &pb.Command{Operation: &pb.Command_Commit{Commit: &pb.Commit{}}}, Response: &pb.CommitResponse{}}
 	_, err = l.addPendingPaths(pending, func(yield func(*pb.SavedPath) bool) {
 		for index := range fileCount {
-			yield(&pb.SavedPath{Entry: manifest.Entry{Path: fmt.Sprint(index), Kind: manifest.File}.ToProto(), Role: roleRegenerable})
+			yield(&pb.SavedPath{Entry: manifest.Entry{Path: fmt.Sprint(index), Kind: manifest.File}.ToProto(), Role: changeset.RoleRegenerable})
 		}
 	})
 	require.NoError(t, err)
-	require.NoError(t, l.update(mountstore.Update{State: &pb.CommitState{Pending: pending}}, mountstore.Synced))
+	require.NoError(t, l.store.Apply(l.mountID, mountstore.Update{State: &pb.CommitState{Pending: pending}}, mountstore.Synced))
 	return reopenCommitState(t, w)
 }
 
@@ -61,9 +74,9 @@ func TestPendingCommitOutcomes(t *testing.T) {
 		lastGeneration uint64
 		isKept         bool
 	}{
-		"accepted": {&pb.Result{Generation: generation}, &savedPath{baseGeneration: 5, commitGeneration: 5}, 5, true},
+		"accepted": {&pb.Result{Generation: generation}, &savedPath{baseGeneration: 5}, 5, true},
 		"omitted": {
-			&pb.Result{Generation: generation, Omissions: &pb.Omissions{OmitsRegenerable: true}}, &savedPath{diverged: true, commitGeneration: 5}, 5, true,
+			&pb.Result{Generation: generation, Omissions: &pb.Omissions{OmitsRegenerable: true}}, &savedPath{diverged: true}, 5, true,
 		},
 		"wholly omitted":       {&pb.Result{Omissions: &pb.Omissions{OmitsRegenerable: true, IsComplete: true}}, &savedPath{diverged: true}, 0, true},
 		"key of another mount": {&pb.Result{Generation: generation, Replayed: true}, nil, 0, true},
@@ -74,13 +87,13 @@ func TestPendingCommitOutcomes(t *testing.T) {
 			l := newPendingState(t, fileCount)
 			require.True(t, l.HasPending())
 			require.Zero(t, l.savedTree.Len(), "nothing counts as saved before the result")
-			_, err := l.finishPending(c.result)
-			require.NoError(t, err)
+			l.storage = fixedResultStorage{result: c.result}
+			require.NoError(t, l.WithdrawPending(t.Context()))
 			for _, l := range []*CommitState{l, reopenCommitState(t, l.Writer)} {
 				require.False(t, l.HasPending())
 				require.Equal(t, c.lastGeneration, l.state.GetLastGeneration())
-				require.Equal(t, c.isKept, l.state.GetUnreported() != nil || l.state.GetOpenRequest().GetConflict() != nil)
-				require.NotNil(t, l.DescribeUnreported(), "the result or the request stays until it is acknowledged")
+				require.Equal(t, c.isKept, l.protocol.Outcome() != nil || l.state.GetOpenRequest().GetConflict() != nil)
+				require.NotNil(t, l.DescribeUnacknowledged(), "the result or the request stays until it is acknowledged")
 				if c.expected == nil {
 					require.Zero(t, l.savedTree.Len())
 					continue
@@ -98,8 +111,8 @@ func TestOversizedCommitDoesNotStayPending(t *testing.T) {
 	require.Equal(t, consensus.MaxCommandBytes, maxCommandBytes)
 	l := newPendingState(t, 1)
 	oversized := &pb.Commit{Preconditions: []*pb.Precondition{{Path: make([]byte, maxCommandBytes)}}}
-	l.state.GetPending().GetCommand().Operation = &pb.Command_Commit{Commit: oversized}
-	pending := l.state.GetPending()
+	l.protocol.Attempt().GetCommand().Operation = &pb.Command_Commit{Commit: oversized}
+	pending := l.protocol.Attempt()
 	require.NoError(t, l.WithdrawPending(t.Context()))
 	require.False(t, l.HasPending())
 
@@ -112,14 +125,16 @@ func TestPendingCommitOfThePreviousReleaseKeepsItsOptions(t *testing.T) {
 	l := newPendingState(t, 1)
 	commit := &pb.Commit{Message: "text", Preconditions: []*pb.Precondition{{Path: []byte("input")}}}
 	state := &pb.CommitState{Pending: &pb.PendingCommit{Command: &pb.Command{RequestKey: "job", Operation: &pb.Command_Commit{Commit: commit}}}}
-	require.NoError(t, l.update(mountstore.Update{State: state}, mountstore.Synced))
+	require.NoError(t, l.store.Apply(l.mountID, mountstore.Update{State: state}, mountstore.Synced))
 	l = reopenCommitState(t, l.Writer)
-	_, err := l.finishPending(&pb.Result{Error: apierror.ToProto(apierror.New(apierror.RequestExpired, "expired"))})
-	require.NoError(t, err)
-	answer := l.AnswerCommit(t.Context(), &pb.CommitRequest{}, nil, nil, func(request *pb.CommitRequest) (*pb.CommitResponse, error) {
+	l.storage = fixedResultStorage{result: &pb.Result{Error: apierror.ToProto(apierror.New(apierror.RequestExpired, "expired"))}}
+	mount := MountAccess{Recover: func() (error, error) { return nil, nil }}
+	mount.ReadFence = func(commitfsm.ReadFence) commitfsm.FenceRead { return commitfsm.FenceRead{} }
+	mount.Execute = func(request *pb.CommitRequest) commitfsm.Executed {
 		require.Equal(t, []any{"job", "text", [][]byte{[]byte("input")}}, []any{request.GetRequestKey(), request.GetMessage(), request.GetRequireUnchanged()})
-		return &pb.CommitResponse{Generation: 1}, nil
-	})
+		return commitfsm.Executed{Response: &pb.CommitResponse{Generation: 1}}
+	}
+	answer := l.HandleCall(t.Context(), commitfsm.Call{Request: &pb.CommitRequest{}}, mount)
 	require.EqualValues(t, 1, answer.Response.GetGeneration())
 }
 

@@ -7,8 +7,13 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/commitfsm"
+	"github.com/quillfern/snapws/internal/executor/merge"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/format/pathglob"
 	"github.com/quillfern/snapws/proto/pb"
@@ -16,17 +21,13 @@ import (
 
 const (
 	reasonRequired = "required to be unchanged"
-	reasonReplaced = "in a directory that one side deleted and created again"
 	// reasonGit is that of the only preconditions which a merge may renew.
 	reasonGit = "in a Git directory"
 )
 
-// A scope is what a precondition covers: path, or with a glob the matches below path, with their descendants.
-type scope struct{ path, glob string }
-
 // addPreconditions adds the caller's preconditions, and those of the changed atomic groups and the replaced directories.
 func (c *commit) addPreconditions(ctx context.Context) error {
-	required, err := resolveRequiredPaths(c.savedTree, c.capture.Tree, c.request.GetRequireUnchanged())
+	required, err := changeset.ResolveRequiredPaths(c.savedTree, c.capture.Tree, c.request.GetRequireUnchanged())
 	if err != nil {
 		return err
 	}
@@ -34,11 +35,11 @@ func (c *commit) addPreconditions(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	required = append(required, sidecars...)
-	c.scopes = map[scope]string{}
+	required = slices.Concat(required, sidecars, c.confirmedScopes)
+	c.scopes = map[changeset.Scope]string{}
 	isVisited := map[*pathrules.Group]bool{nil: true}
 	for _, listed := range c.changes {
-		if group := listed.group; !isVisited[group] {
+		if group := listed.Group; !isVisited[group] {
 			isVisited[group] = true
 			c.addGroupScopes(group)
 		}
@@ -47,17 +48,12 @@ func (c *commit) addPreconditions(ctx context.Context) error {
 	for _, covered := range required {
 		c.scopes[covered] = reasonRequired
 	}
-	if c.request.GetRequireHead() || c.scopes[scope{}] != "" {
-		c.scopes = map[scope]string{{}: reasonRequired}
+	if c.request.GetRequireHead() || c.scopes[changeset.Scope{}] != "" {
+		c.scopes = map[changeset.Scope]string{{}: reasonRequired}
 	}
-	// Until version 2, a glob covers its whole directory, and a replaced directory refuses only this commit.
-	hasVersion2 := c.storage.IsActive(format.StateVersion2)
-	for _, covered := range slices.SortedFunc(maps.Keys(c.scopes), compareScopes) {
-		precondition := &pb.Precondition{Path: []byte(covered.path), BaseGeneration: uint64(c.GetShownGeneration())}
+	for _, covered := range slices.SortedFunc(maps.Keys(c.scopes), changeset.CompareScopes) {
+		precondition := &pb.Precondition{Path: []byte(covered.Path), Glob: covered.Glob, BaseGeneration: uint64(c.GetShownGeneration())}
 		precondition.CoversLinks = c.scopes[covered] == reasonRequired
-		if hasVersion2 {
-			precondition.Glob = covered.glob
-		}
 		if c.scopes[covered] == reasonGit {
 			c.gitPreconditions = append(c.gitPreconditions, precondition)
 		}
@@ -68,14 +64,38 @@ func (c *commit) addPreconditions(ctx context.Context) error {
 		if c.savedTree.Get(directory).Kind != manifest.Directory {
 			base = c.getBaseGeneration(directory) // The commit that deleted it has dealt with what came before.
 		}
-		c.scopes[scope{path: directory}] = cmp.Or(c.scopes[scope{path: directory}], reasonReplaced)
-		c.preconditions = append(c.preconditions, &pb.Precondition{Path: []byte(directory), BaseGeneration: uint64(base), ReplacesDirectory: hasVersion2})
+		c.scopes[changeset.Scope{Path: directory}] = cmp.Or(c.scopes[changeset.Scope{Path: directory}], merge.ReasonReplaced)
+		c.preconditions = append(c.preconditions, &pb.Precondition{Path: []byte(directory), BaseGeneration: uint64(base), ReplacesDirectory: true})
 	}
+	c.addMovePrecondition()
 	return nil
 }
 
+// mayBeRepeat reports whether the commit, unless it has changes of content, reports an applied one whose result no caller has. That one's preconditions held.
+func (c *commit) mayBeRepeat() bool {
+	outcome := c.protocol.Outcome()
+	return outcome != nil && c.request.GetRequestKey() == "" && !commitfsm.HasNewPreconditions(c.request, outcome, c.record.GetRunPreconditions())
+}
+
+// checkPreconditionsWithoutChanges has storage judge the preconditions of a commit that has no change of content.
+func (c *commit) checkPreconditionsWithoutChanges(ctx context.Context) error {
+	if len(c.changes) > 0 || c.mayBeRepeat() || len(c.confirmedScopes) == 0 && len(c.request.GetRequireUnchanged()) == 0 && !c.request.GetRequireHead() {
+		return nil
+	}
+	judged := *c
+	if c.record.GetReadOnly() { // Its conflict must not use up the key of a writer's commit.
+		judged.request = proto.CloneOf(c.request)
+		judged.request.RequestKey = ""
+	}
+	if err := judged.addPreconditions(ctx); err != nil {
+		return err
+	}
+	result, err := judged.recordFirstConflict(ctx, c.mountID, judged.preconditions)
+	return c.explainRefusal(cmp.Or(err, apierror.FromProto(result.GetError()))) // The caller replays an earlier success of the key.
+}
+
 // listSidecarScopes returns the logs of the databases that required covers. A transaction may be only there.
-func (c *commit) listSidecarScopes(ctx context.Context, required []scope) (sidecars []scope, _ error) {
+func (c *commit) listSidecarScopes(ctx context.Context, required []changeset.Scope) (sidecars []changeset.Scope, _ error) {
 	classifier := c.newChangeClassifier(ctx, c.capture)
 	listSuffixes := func(path string) (suffixes []string) {
 		directory, name := manifest.SplitPath(path)
@@ -89,67 +109,61 @@ func (c *commit) listSidecarScopes(ctx context.Context, required []scope) (sidec
 		return suffixes
 	}
 	for _, covered := range required {
-		if covered.glob == "" {
-			if covered.path != "" && c.savedTree.Get(covered.path).Kind != manifest.Directory {
-				for _, suffix := range listSuffixes(covered.path) {
-					sidecars = append(sidecars, scope{path: covered.path + suffix})
+		if covered.Glob == "" {
+			if covered.Path != "" && c.savedTree.Get(covered.Path).Kind != manifest.Directory {
+				for _, suffix := range listSuffixes(covered.Path) {
+					sidecars = append(sidecars, changeset.Scope{Path: covered.Path + suffix})
 				}
 			}
 			continue
 		}
-		glob, isSuffix := pathglob.New(covered.glob), map[string]bool{}
-		for entry := range listGlobCandidates(c.savedTree, covered.path, glob) {
-			if relative := entry.Path[len(manifest.GetPrefix(covered.path)):]; entry.Kind == manifest.File && glob.Match(relative) {
+		glob, isSuffix := pathglob.New(covered.Glob), map[string]bool{}
+		for entry := range changeset.ListGlobCandidates(c.savedTree, covered.Path, glob) {
+			if relative := entry.Path[len(manifest.GetPrefix(covered.Path)):]; entry.Kind == manifest.File && glob.Match(relative) {
 				for _, suffix := range listSuffixes(entry.Path) {
 					isSuffix[suffix] = isSuffix[suffix] || !glob.Match(relative+suffix)
 				}
 			}
 		}
 		if suffixes := slices.DeleteFunc(sortKeys(isSuffix), func(suffix string) bool { return !isSuffix[suffix] }); len(suffixes) > 0 {
-			sidecars = append(sidecars, scope{covered.path, covered.glob + "{" + strings.Join(suffixes, ",") + "}"})
+			sidecars = append(sidecars, changeset.Scope{Path: covered.Path, Glob: covered.Glob + "{" + strings.Join(suffixes, ",") + "}"})
 		}
 	}
 	return sidecars, classifier.readErr
 }
 
 func (c *commit) addGroupScopes(group *pathrules.Group) {
-	addScope := func(covered scope) {
+	for _, covered := range listGroupScopes(group) {
 		if _, isGit := c.gitGroups[group]; isGit {
 			c.scopes[covered] = cmp.Or(c.scopes[covered], reasonGit)
 		} else {
-			c.scopes[covered] = reasonAtomic
+			c.scopes[covered] = merge.ReasonAtomic
 		}
-	}
-	for _, name := range group.Names {
-		addScope(scope{path: manifest.JoinPath(group.Directory, name)})
-	}
-	for _, glob := range group.Globs {
-		addScope(scope{group.Directory, glob.Name.String()})
 	}
 }
 
-func compareScopes(a, b scope) int {
-	return cmp.Or(cmp.Compare(a.path, b.path), cmp.Compare(a.glob, b.glob))
+func listGroupScopes(group *pathrules.Group) (scopes []changeset.Scope) {
+	for _, name := range group.Names {
+		scopes = append(scopes, changeset.Scope{Path: manifest.JoinPath(group.Directory, name)})
+	}
+	for _, glob := range group.Globs {
+		scopes = append(scopes, changeset.Scope{Path: group.Directory, Glob: glob.Name.String()})
+	}
+	return scopes
 }
 
 // findPreconditionReason says why no merge can resolve a conflict at path, or returns "".
 func (c *commit) findPreconditionReason(path string) (reason string) {
 	// Storage names the path of a precondition, or a match of its glob.
 	for ancestor := range manifest.Ancestors(path + "/") {
-		if candidate := c.scopes[scope{path: ancestor}]; candidate != reasonGit {
+		if candidate := c.scopes[changeset.Scope{Path: ancestor}]; candidate != reasonGit {
 			reason = cmp.Or(reason, candidate)
 		}
 	}
 	for covered, candidate := range c.scopes {
-		if reason == "" && candidate != reasonGit && covered.glob != "" && (path == covered.path || covered.hasMatch(path)) {
+		if reason == "" && candidate != reasonGit && covered.Glob != "" && (path == covered.Path || covered.HasMatch(path)) {
 			reason = candidate
 		}
 	}
 	return reason
-}
-
-func (s scope) hasMatch(path string) bool {
-	relative, isBelow := strings.CutPrefix(path, manifest.GetPrefix(s.path))
-	glob := pathglob.New(s.glob)
-	return isBelow && (glob.Match(relative) || slices.ContainsFunc(glob.ListSplits(), func(split pathglob.Split) bool { return split.Start.Match(relative) }))
 }

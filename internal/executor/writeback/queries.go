@@ -6,6 +6,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/dbquery"
+	"github.com/quillfern/snapws/internal/executor/merge"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -18,9 +19,9 @@ func (l *CommitState) findQueriedGroups(
 	if l.isRebasingLive {
 		return nil, nil // It leaves skipped files in place, where they would mix with upstream's version of the database.
 	}
-	newVersion := func(tree manifest.Tree, read fileReader) dbquery.Version {
+	newVersion := func(tree manifest.Tree, read merge.FileReader) dbquery.Version {
 		return dbquery.Version{Tree: tree, ReadFile: func(entry manifest.Entry) []byte {
-			if entry.Kind != manifest.File || entry.Size > maxMergeFileBytes {
+			if entry.Kind != manifest.File || entry.Size > merge.MaxFileBytes {
 				return nil
 			}
 			content, err := read(ctx, entry)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -33,7 +34,7 @@ func (l *CommitState) PlanRebaseTimes(ctx context.Context, plan *RebasePlan, cap
 			return nil
 		}
 		for _, saved := range localTimes {
-			saved.ChangeSetId = []byte(next.saved[string(saved.GetEntry().GetPath())].changeSetID)
+			saved.ResumedDigest = []byte(next.saved[string(saved.GetEntry().GetPath())].resumedDigest)
 		}
 		return next.update(mountstore.Update{State: next.state, SavedPaths: localTimes}, mountstore.Synced)
 	}, err
@@ -46,7 +47,7 @@ func (l *CommitState) orderRebaseTimes(ctx context.Context, plan *RebasePlan, ca
 		r.entries[entry.Path] = entry
 	}
 	result := r.head.Apply(plan.Changes)
-	classifier := l.newBuildClassifier(result, func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
+	classifier := changeset.NewBuildClassifier(l.rules, result, func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
 		if r.head.Get(entry.Path).HasSameContent(entry) {
 			return head.ReadChunk(ctx, entry.GetChunk(index), buffer)
 		}
@@ -56,7 +57,7 @@ func (l *CommitState) orderRebaseTimes(ctx context.Context, plan *RebasePlan, ca
 	r.keepTouches(ctx)
 	localTimes := r.orderSources(ctx, classifier, result)
 	plan.Changes = slices.SortedFunc(maps.Values(r.entries), func(a, b manifest.Entry) int { return strings.Compare(a.Path, b.Path) })
-	return localTimes, classifier.err
+	return localTimes, classifier.Err
 }
 
 // keepDirectoryTimes keeps the later time of each directory in which the mount has a change.
@@ -84,7 +85,7 @@ func (r *timeRebase) keepTouches(ctx context.Context) {
 }
 
 // orderSources advances the times of sources, and returns the saved paths of those that only the rebase changed.
-func (r *timeRebase) orderSources(ctx context.Context, classifier *buildClassifier, result manifest.Tree) (localTimes []*pb.SavedPath) {
+func (r *timeRebase) orderSources(ctx context.Context, classifier *changeset.BuildClassifier, result manifest.Tree) (localTimes []*pb.SavedPath) {
 	floorNanos, hasWritten := r.findNewestWrite(r.capture)
 	if !hasWritten {
 		return nil
@@ -96,23 +97,23 @@ func (r *timeRebase) orderSources(ctx context.Context, classifier *buildClassifi
 			continue
 		}
 		_, isOwn := r.entries[after.Path]
-		switch role := classifier.classifyFile(ctx, after, false); {
-		case isOutputRole(role):
+		switch role := classifier.ClassifyFile(ctx, after, false); {
+		case changeset.IsOutputRole(role):
 			newestOutputNanos = max(newestOutputNanos, after.ModifiedNanos)
-		case isSourceRole(role) && (!before.HasSameContent(after) || r.saved[after.Path].hasLocalTime && !isOwn):
+		case changeset.IsSourceRole(role) && (!before.HasSameContent(after) || r.saved[after.Path].hasLocalTime && !isOwn):
 			incoming = append(incoming, after)
 		}
 	}
 	for _, entry := range r.plan.Changes {
 		isOwnFile := entry.Exists() && entry.Kind != manifest.Directory && entry.HasSameContent(r.capture.Tree.Get(entry.Path))
-		if newestOutputNanos != math.MinInt64 && isOwnFile && isSourceRole(classifier.classifyFile(ctx, entry, false)) {
+		if newestOutputNanos != math.MinInt64 && isOwnFile && changeset.IsSourceRole(classifier.ClassifyFile(ctx, entry, false)) {
 			own = append(own, entry)
 		}
 	}
-	for _, entry := range advanceSources(own, newestOutputNanos, r.head) {
+	for _, entry := range changeset.AdvanceSources(own, newestOutputNanos, r.head) {
 		r.entries[entry.Path], floorNanos = entry, max(floorNanos, entry.ModifiedNanos)
 	}
-	for _, entry := range advanceSources(incoming, floorNanos, r.capture.Tree, r.head) {
+	for _, entry := range changeset.AdvanceSources(incoming, floorNanos, r.capture.Tree, r.head) {
 		if upstream := r.head.Get(entry.Path); !entry.Equal(upstream) {
 			if r.entries[entry.Path] = entry; entry.HasSameContent(upstream) {
 				localTimes = append(localTimes, &pb.SavedPath{Entry: entry.ToProto(), HasLocalTime: true})
@@ -120,22 +121,4 @@ func (r *timeRebase) orderSources(ctx context.Context, classifier *buildClassifi
 		}
 	}
 	return localTimes
-}
-
-// advanceSources makes sources newer than floorNanos and keeps their order. A Python module also gets a later second than its other versions.
-func advanceSources(sources []manifest.Entry, floorNanos int64, versions ...manifest.Tree) []manifest.Entry {
-	// The entries stay in path order, in which trees and the mount store take them fastest.
-	times := slices.Compact(slices.Sorted(convertAll(slices.Values(sources), func(entry manifest.Entry) int64 { return entry.ModifiedNanos })))
-	advanced := slices.Clone(sources)
-	for index, entry := range sources {
-		rank, _ := slices.BinarySearch(times, entry.ModifiedNanos)
-		modifiedNanos := manifest.AdvanceTime(entry.ModifiedNanos, floorNanos, uint32(rank))
-		for _, tree := range versions {
-			if other := tree.Get(entry.Path); strings.HasSuffix(entry.Path, ".py") && other.Exists() && !other.HasSameContent(entry) {
-				modifiedNanos = manifest.AdvanceSecond(modifiedNanos, other.ModifiedNanos)
-			}
-		}
-		advanced[index].ModifiedNanos = modifiedNanos
-	}
-	return advanced
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/commitfsm"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -18,6 +19,7 @@ const maxDescribedConflicts = 20
 const (
 	commitMergeAdvice = "  snapws commit DIR --merge text                  merge text files (union also keeps both sides' insertions)\n"
 	rebaseMergeAdvice = "  snapws rebase DIR --merge text                  merge text files (union also keeps both sides' insertions)\n"
+	deletionsAdvice   = "  snapws rebase DIR ... --deletions keep|restore  repeat the choices, and keep these deletions or restore the files\n"
 	otherAdvice       = "  snapws rebase DIR --ours PATH | --theirs PATH   choose a side, then commit again\n" +
 		"  snapws commit DIR --to-fork NEW                 save the mount as a new workspace"
 )
@@ -61,11 +63,16 @@ func (e explainedError) Unwrap() error { return e.error }
 
 // newConflictError describes conflicts. reasons says, by path, why a merge could not resolve one.
 func (l *CommitState) newConflictError(conflicts []*pb.Conflict, reasons map[string]string, mergeAdvice string) error {
-	var message strings.Builder
-	fmt.Fprintf(&message, "other commits changed %q after generation %d, the base of this mount:\n", l.record.GetWorkspace().GetName(), l.GetShownGeneration())
-	message.WriteString(describeConflicts(conflicts, reasons))
-	fmt.Fprintf(&message, "The mount at %q keeps its changes. To save them, use one of:\n%s%s", l.record.GetDirectory(), mergeAdvice, otherAdvice)
-	err := apierror.New(apierror.Conflict, "%s", message.String())
+	if !commitfsm.MayMergeFiles(l.GetCopyGroups()) {
+		mergeAdvice = ""
+	}
+	lines := describeConflicts(conflicts, reasons)
+	err := apierror.New(apierror.Conflict,
+		"other commits changed %q after generation %d, the base of this mount:\n%sThe mount at %q keeps its changes. To save them, use one of:\n%s%s",
+		l.record.GetWorkspace().GetName(), l.GetShownGeneration(), lines, l.record.GetDirectory(), mergeAdvice, otherAdvice)
+	if l.proposal != nil {
+		err.Message = l.proposal.describeConflict(lines, mergeAdvice != "")
+	}
 	err.Conflicts = conflicts
 	return explainedError{err}
 }
@@ -87,7 +94,7 @@ func describeConflicts(conflicts []*pb.Conflict, reasons map[string]string) stri
 			encoded, _ := json.Marshal(labels) // Strings can be encoded.
 			fmt.Fprintf(&message, " with labels %s", encoded)
 		}
-		if reason := reasons[path]; reason != "" {
+		if reason := reasons[string(conflict.GetPath())]; reason != "" {
 			fmt.Fprintf(&message, " (%s)", reason)
 		}
 		message.WriteByte('\n')
@@ -96,4 +103,16 @@ func describeConflicts(conflicts []*pb.Conflict, reasons map[string]string) stri
 		fmt.Fprintf(&message, "  and %d more\n", count)
 	}
 	return message.String()
+}
+
+// explainCommittedChanges returns the error for conflicts that all have reason, or nil if there are none.
+func (l *CommitState) explainCommittedChanges(conflicts []*pb.Conflict, reason string) error {
+	if len(conflicts) == 0 {
+		return nil
+	}
+	reasons := map[string]string{}
+	for _, conflict := range conflicts {
+		reasons[string(conflict.GetPath())] = reason
+	}
+	return l.newConflictError(conflicts, reasons, "")
 }

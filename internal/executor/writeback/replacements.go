@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -39,33 +40,32 @@ func (l *CommitState) lacksDirectoryID(path string) bool {
 	return areChildrenSaved || l.saved[path].baseGeneration != 0
 }
 
-// listChangedDirectories returns, in path order, the directories of tree at or above the changes that isIncluded accepts.
-// It omits those in an atomic group, which conflicts as a whole anyway.
-func listChangedDirectories(tree manifest.Tree, changes changeList, isIncluded func(change) bool) []string {
-	isListed := map[string]bool{}
-	for c := range changes.all() {
-		path := c.after.Path
-		if c.group != nil {
-			path = c.group.Directory
-		} else if !c.isDirectory() {
-			path, _ = manifest.SplitPath(path)
-		}
-		if isListed[path] || c.before.HasSameContent(c.after) || !isIncluded(c) {
-			continue
-		}
-		for ; path != "" && !isListed[path]; path, _ = manifest.SplitPath(path) {
-			isListed[path] = true
-		}
+// getCreationBase returns the generation after which a creation of directory makes it another one than the mount's, or 0 if none does.
+// Storage may lack a diverged directory, and tools recreate regenerable ones at will.
+func (l *CommitState) getCreationBase(directory string) manifest.Generation {
+	if l.savedTree.Get(directory).Kind != manifest.Directory || l.saved[directory].diverged || changeset.IsRegenerable(l.rules, directory, l.savedTree) {
+		return 0
 	}
-	return slices.DeleteFunc(sortKeys(isListed), func(path string) bool { return tree.Get(path).Kind != manifest.Directory })
+	return l.getBaseGeneration(directory)
+}
+
+// getParentBase returns pb.Change.ParentBaseGeneration. Git removes and recreates its empty directories, and each group has a precondition.
+func (c *commit) getParentBase(change changeset.Change) manifest.Generation {
+	parent, _ := manifest.SplitPath(change.After.Path)
+	if change.Before.Exists() || parent == "" || change.Group != nil && change.Group.Contains(parent) {
+		return 0
+	}
+	return c.getCreationBase(parent)
 }
 
 // findReplacedDirectories returns the outermost replaced directories, in path order.
-func (l *CommitState) findReplacedDirectories(capture *snapshot.Capture, changes changeList) []string {
+func (l *CommitState) findReplacedDirectories(capture *snapshot.Capture, changes changeset.List) []string {
 	isReplaced := map[string]bool{}
-	for _, path := range listChangedDirectories(capture.Tree, changes, func(c change) bool { return !l.isRegenerableIn(c.after.Path, capture.Tree) }) {
+	isRegenerable := changeset.MemoizeRegenerable(l.rules, capture.Tree)
+	isSource := func(c changeset.Change) bool { return !isRegenerable(c.After.Path) }
+	for _, path := range changeset.ListChangedDirectories(capture.Tree, changes, isSource) {
 		switch _, isSaved := l.saved[path]; {
-		case isBelowAny(path, isReplaced):
+		case changeset.IsBelowAny(path, isReplaced):
 		case l.savedTree.Get(path).Kind == manifest.Directory:
 			if capture.GetDirectoryID(path) != l.getSavedDirectoryID(path) && !l.lacksDirectoryID(path) {
 				isReplaced[path] = true
@@ -77,17 +77,8 @@ func (l *CommitState) findReplacedDirectories(capture *snapshot.Capture, changes
 	return sortKeys(isReplaced)
 }
 
-func isBelowAny(path string, directories map[string]bool) bool {
-	for ancestor := range manifest.Ancestors(path) {
-		if directories[ancestor] {
-			return true
-		}
-	}
-	return false
-}
-
 // addDirectoryIDs completes what a commit saves with the IDs of its directories, and of the unchanged ones that it replaces.
-// Its files get IDs too, for findMoves.
+// Its files get IDs too, for changeset.FindMoves.
 func (c *commit) addDirectoryIDs(savedPaths iter.Seq[*pb.SavedPath]) iter.Seq[*pb.SavedPath] {
 	return func(yield func(*pb.SavedPath) bool) {
 		isYielded := map[string]bool{}
@@ -96,7 +87,7 @@ func (c *commit) addDirectoryIDs(savedPaths iter.Seq[*pb.SavedPath]) iter.Seq[*p
 			if saved.GetEntry().GetKind() == pb.EntryKind_ENTRY_KIND_DIRECTORY && c.capture.Tree.Get(path).Kind == manifest.Directory {
 				saved.DirectoryId, isYielded[path] = uint64(c.capture.GetDirectoryID(path)), true
 			} else if saved.GetEntry().GetKind() == pb.EntryKind_ENTRY_KIND_FILE {
-				saved.DirectoryId = uint64(c.capture.FindFileOrigin(path).ID)
+				saved.DirectoryId = uint64(c.capture.GetFileID(path))
 			}
 			return yield(saved)
 		}
@@ -127,26 +118,30 @@ func (c *commit) addDirectoryIDs(savedPaths iter.Seq[*pb.SavedPath]) iter.Seq[*p
 }
 
 // listContendedReplacements returns, in path order, the directories that both sides of a rebase changed and that either replaced.
-func (m *merger) listContendedReplacements(ctx context.Context, changes changeList, replacedHere []string) ([]string, error) {
-	includeAll := func(change) bool { return true }
-	changedUpstream := listChangedDirectories(m.savedTree, listContentChanges(m.savedTree, m.head), includeAll)
-	contended := slices.DeleteFunc(listChangedDirectories(m.savedTree, changes, includeAll), func(path string) bool {
+func (l *CommitState) listContendedReplacements(ctx context.Context, changes changeset.List, replacedHere []string, headTree manifest.Tree) ([]string, error) {
+	includeAll := func(changeset.Change) bool { return true }
+	changedUpstream := changeset.ListChangedDirectories(l.savedTree, changeset.ListContentChanges(l.savedTree, headTree), includeAll)
+	contended := slices.DeleteFunc(changeset.ListChangedDirectories(l.savedTree, changes, includeAll), func(path string) bool {
 		_, isChanged := slices.BinarySearch(changedUpstream, path)
 		return !isChanged
 	})
-	head, err := m.readHead(ctx, contended)
+	head, err := l.readHead(ctx, contended)
 	if err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(contended, func(path string) bool {
 		_, isReplacedHere := slices.BinarySearch(replacedHere, path)
-		return !isReplacedHere && head.entries[path].replacedGeneration <= m.getBaseGeneration(path)
+		isRecreated := l.getCreationBase(path) != 0 && head.entries[path].createdGeneration > l.getCreationBase(path)
+		return !isReplacedHere && !isRecreated && head.entries[path].replacedGeneration <= l.getBaseGeneration(path)
 	}), nil
 }
 
-// KeepReplacements records in the stored commit state of a rebased mount which directories its changes still replace, and its retained paths.
+// KeepReplacements records in the stored commit state of a rebased mount which directories its changes still replace, and its moves.
 func (l *CommitState) KeepReplacements(plan *RebasePlan) error {
-	savedPaths := l.listRetainedPaths(plan)
+	if err := storeMoves(l, plan.moves); err != nil {
+		return err
+	}
+	var savedPaths []*pb.SavedPath
 	for _, directory := range plan.replacedDirectories {
 		entry := l.savedTree.Get(directory)
 		if entry.Kind == manifest.Directory && slices.ContainsFunc(plan.Changes, func(c manifest.Entry) bool { return manifest.IsWithin(c.Path, directory) }) {

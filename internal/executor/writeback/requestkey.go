@@ -51,18 +51,16 @@ func digestArguments(arguments ...string) []uint64 {
 	return digests
 }
 
-// listRequestArguments returns the request_arguments of a commit or a put, which only one with a key has.
+// listRequestArguments returns the request_arguments of a commit, which only one with a key has.
 func (l *CommitState) listRequestArguments(request *pb.CommitRequest) []uint64 {
 	if request.GetRequestKey() == "" {
 		return nil
-	} else if l.putPath != "" {
-		return digestArguments("path " + l.putPath)
 	}
-	return digestPreconditions(request.GetRequireUnchanged(), request.GetRequireHead())
+	return digestPreconditions(request.GetRequireUnchanged(), request.GetRequireHead(), l.requestArguments...)
 }
 
-func digestPreconditions(requireUnchanged [][]byte, requireHead bool) []uint64 {
-	var arguments []string
+func digestPreconditions(requireUnchanged [][]byte, requireHead bool, otherArguments ...string) []uint64 {
+	arguments := slices.Clone(otherArguments)
 	for _, path := range requireUnchanged {
 		arguments = append(arguments, "require-unchanged "+string(path))
 	}
@@ -81,13 +79,10 @@ func newCreateCommand(create *pb.CreateWorkspace, requestKey, description string
 }
 
 // claimRequestKey records the key of a commit that has nothing to write, so that a repeated run does not execute again.
-// It returns the result of an earlier commit with that key, or nil. Before version 2 it only looks for that.
+// It returns the result of an earlier commit with that key, or nil.
 func (l *CommitState) claimRequestKey(ctx context.Context, request *pb.CommitRequest, generation uint64) (*pb.Result, error) {
 	key := request.GetRequestKey()
 	lookup := newCommitLookup(l.workspaceID.Bytes(), key, l.requestDescription)
-	if l.storage.RequireVersion(ctx, format.StateVersion2, "recording a commit without changes") != nil {
-		return l.lookUpRequest(ctx, lookup)
-	}
 	command := l.storage.NewCommand()
 	command.RequestKey, command.RequestDescription, command.Operation = key, l.requestDescription, lookup.Operation
 	command.RequestArguments, command.GetCommit().UnchangedGeneration = l.listRequestArguments(request), generation

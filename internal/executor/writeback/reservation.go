@@ -2,11 +2,15 @@ package writeback
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/executor/diskmonitor"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/platform/progress"
@@ -19,6 +23,8 @@ const (
 	reservationReleaseTimeout  = time.Second
 )
 
+var errDiskOutage = errors.New("the executor's disk does not respond")
+
 // Reservation is a writer's advisory lock on some paths. Losing it costs another attempt, and nothing else.
 type Reservation struct {
 	ID id.Reservation
@@ -29,41 +35,79 @@ type Reservation struct {
 	end         sync.Once
 }
 
-// Reserve waits in the workspace's queue, and returns the current entries of the paths.
-// It sets the request's reservation_id. The reservation is renewed until ctx ends or Release is called, and for format.MaxReservationDuration at most.
+// Reserve waits in the workspace's queue, and returns the current entries of the paths. It sets the request's reservation_id.
+// The reservation is renewed until ctx ends, Release is called or the disk stops responding, and for format.MaxReservationDuration at most.
 func (w *Writer) Reserve(ctx context.Context, request *pb.ReserveRequest) (*Reservation, *pb.ReadEntriesResponse, error) {
-	r := &Reservation{ID: id.New[id.Reservation](), writer: w}
-	request.ReservationId = r.ID.Bytes()
+	diskOutage := &w.disk.Stalled
 	if request.GetKind() == pb.ReservationKind_RESERVATION_KIND_RERUN {
-		request.Globs = w.conflictGlobs.listGlobs(request.GetRead())
+		// A rerun is costly to repeat, and its waiters expect a long wait.
+		request.Globs, diskOutage = w.conflictGlobs.listGlobs(request.GetRead()), &w.disk.Hung
 	}
 	start := time.Now()
 	progress.From(ctx).Enter(progress.PhaseReservation)
+	defer progress.From(ctx).Enter(progress.PhaseMerge)
+	for {
+		if err := diskOutage.WaitFor(ctx, false); err != nil {
+			return nil, nil, apierror.New(apierror.Unavailable, "the call ended while the executor's disk did not respond: %w", err)
+		}
+		r, response, err := w.reserveUntilOutage(ctx, request, diskOutage)
+		if err == nil {
+			reservationWaitSeconds.Observe(time.Since(start).Seconds())
+			return r, response, nil
+		} else if ctx.Err() != nil {
+			return nil, nil, apierror.New(apierror.Busy, "the call ended while it waited behind other writers of the same paths: %w", err)
+		} else if !errors.Is(err, errDiskOutage) {
+			return nil, nil, err
+		}
+	}
+}
+
+// reserveUntilOutage leaves the queue with errDiskOutage once diskOutage is set. A reservation that is granted by then ends.
+func (w *Writer) reserveUntilOutage(
+	ctx context.Context, request *pb.ReserveRequest, diskOutage *diskmonitor.Condition,
+) (*Reservation, *pb.ReadEntriesResponse, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	r := &Reservation{ID: id.New[id.Reservation](), writer: w, stopRenewal: func() { cancel(nil) }, done: ctx.Done()}
+	request.ReservationId = r.ID.Bytes()
+	go func() {
+		if diskOutage.WaitFor(ctx, true) == nil {
+			cancel(errDiskOutage)
+		}
+	}()
 	response, err := w.callReserve(ctx, request)
-	if progress.From(ctx).Enter(progress.PhaseMerge); err != nil {
+	if err != nil {
 		if ctx.Err() != nil {
 			go r.sendRelease() // The reservation may have been granted as the call ended.
-			err = apierror.New(apierror.Busy, "the call ended while it waited behind other writers of the same paths: %w", err)
+		}
+		cancel(err)
+		if errors.Is(context.Cause(ctx), errDiskOutage) {
+			err = errDiskOutage
 		}
 		return nil, nil, err
 	}
-	reservationWaitSeconds.Observe(time.Since(start).Seconds())
-	ctx, r.stopRenewal = context.WithTimeout(ctx, format.MaxReservationDuration) // A new leader would start that duration again.
-	r.done = ctx.Done()
 	w.reservations.Store(string(r.ID.Bytes()), r)
-	request.IsRenewal = true
-	go func() {
-		defer w.reservations.Delete(string(r.ID.Bytes()))
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(reservationRenewalInterval):
-				_, _ = w.callReserve(ctx, request) // A lost reservation shows as a conflict.
-			}
-		}
-	}()
+	renewal := proto.CloneOf(request)
+	renewal.IsRenewal, renewal.Append = true, nil
+	go r.renewUntilDone(ctx, renewal)
 	return r, response, nil
+}
+
+func (r *Reservation) renewUntilDone(ctx context.Context, renewal *pb.ReserveRequest) {
+	defer r.writer.reservations.Delete(string(r.ID.Bytes()))
+	defer r.stopRenewal()
+	ctx, cancel := context.WithTimeout(ctx, format.MaxReservationDuration) // A new leader would start that duration again.
+	defer cancel()
+	for ticks := time.Tick(reservationRenewalInterval); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-ticks:
+			_, _ = r.writer.callReserve(ctx, renewal) // A lost reservation shows as a conflict.
+		}
+	}
+	// The leader revokes a short merge's reservation by itself, which costs the commit no attempt.
+	if errors.Is(context.Cause(ctx), errDiskOutage) && renewal.GetKind() != pb.ReservationKind_RESERVATION_KIND_SHORT_MERGE {
+		r.Release()
+	}
 }
 
 func (w *Writer) callReserve(ctx context.Context, request *pb.ReserveRequest) (*pb.ReadEntriesResponse, error) {

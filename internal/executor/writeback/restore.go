@@ -7,8 +7,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/executor/upload"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -38,7 +40,8 @@ func (w *Writer) Restore(ctx context.Context, request *pb.RestoreRequest, author
 		return nil, apierror.New(apierror.InvalidArgument, "request ID %q was used for generation %d, which is not a %s",
 			request.GetRequestKey(), generation.GetGeneration(), describeRestore(request.GetGeneration()))
 	}
-	return &pb.GenerationResponse{Generation: result.GetGeneration().GetGeneration(), Replayed: result.GetReplayed()}, nil
+	restored := result.GetGeneration()
+	return &pb.GenerationResponse{Generation: restored.GetGeneration(), GenerationId: ComputeGenerationID(restored), Replayed: result.GetReplayed()}, nil
 }
 
 func formatRestoreMessage(request *pb.RestoreRequest) string {
@@ -96,15 +99,16 @@ func (w *Writer) attemptRestore(
 	mountID, workspaceID := id.New[id.Mount](), restored.workspaceID
 	commit := &pb.Commit{
 		MountId: mountID.Bytes(), WorkspaceId: workspaceID.Bytes(), Author: author, Message: formatRestoreMessage(request), Provisional: true,
-		HeldReservationId: reservationID,
+		HeldReservationId: reservationID, Subject: access.GetSubject(ctx),
 	}
 	w.session.Hold(mountID)
 	defer w.session.CloseMount(mountID)
 	opened, err := w.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_OpenMount{OpenMount: &pb.OpenMount{
 		MountId: mountID.Bytes(), Workspace: request.GetWorkspace(), WorkspaceId: workspaceID.Bytes(), SourceGeneration: request.GetGeneration(),
+		KnowsTrackedReads: true,
 	}}})
 	if err != nil {
-		return nil, MarkUnapplied(err)
+		return nil, storageclient.MarkUnapplied(err)
 	}
 	headGeneration := opened.GetGeneration().GetGeneration()
 	pages, err := w.readChanges(ctx, &pb.ReadManifestRequest{
@@ -121,28 +125,24 @@ func (w *Writer) attemptRestore(
 		}
 		pages = [][]manifest.Entry{slices.SortedFunc(maps.Values(entries), func(a, b manifest.Entry) int { return cmp.Compare(a.Path, b.Path) })}
 	}
-	role := roleNone
-	if w.storage.IsActive(format.StateVersion2) {
-		role = pb.ChangeRole_CHANGE_ROLE_RESTORED
-	}
-	writes := func(yield func(write) bool) {
+	writes := func(yield func(upload.Write) bool) {
 		for _, page := range pages {
 			for _, entry := range page {
-				origin := source{manifest.Generation(request.GetGeneration()), cmp.Or(restored.originalPaths[entry.Path], entry.Path)}
-				if !yield(write{entry: entry, baseGeneration: manifest.Generation(headGeneration), source: origin, role: role}) {
+				origin := upload.Source{Generation: manifest.Generation(request.GetGeneration()), Path: cmp.Or(restored.originalPaths[entry.Path], entry.Path)}
+				if !yield(upload.Write{Entry: entry, BaseGeneration: manifest.Generation(headGeneration), Source: origin, Role: pb.ChangeRole_CHANGE_ROLE_RESTORED}) {
 					return
 				}
 			}
 		}
 	}
-	u := w.newUploader(workspaceID, mountID.Bytes())
-	defer u.releaseStage()
-	if commit.Payload, err = u.buildPayload(ctx, writes, nil); err != nil {
+	u := w.uploads.NewUploader(workspaceID, mountID.Bytes())
+	defer u.ReleaseStage()
+	if commit.Payload, err = u.BuildPayload(ctx, writes, nil); err != nil {
 		return nil, err
 	}
 	commit.ReservationId = selectReservationID(commit.GetPayload(), reservationID)
 	commit.Preconditions = []*pb.Precondition{{BaseGeneration: headGeneration}}
-	if !u.hasStage() {
+	if !u.HasStage() {
 		defer w.endReservation(reservationID, false)
 	}
 	return w.storage.Submit(ctx, &pb.Command{

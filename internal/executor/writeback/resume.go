@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/commitfsm"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
@@ -167,13 +168,18 @@ func (p *ResumePlan) Inherit(ctx context.Context, captureMount CaptureFunc) (err
 			}
 		}
 	}
-	clearBaseFileIDs(description.GetSavedPaths(), l.base.Tree(), p.Changes)
 	markResumedChanges(description.GetSavedPaths(), l.base.Tree(), p.Changes)
 	state := &pb.CommitState{}
-	if lastGeneration := description.GetState().GetLastGeneration(); lastGeneration > 0 && len(description.GetMountId()) > 0 {
-		// The merge overwrites this element if the original had inherited lastGeneration too.
-		state.InheritedMountIds = map[uint64][]byte{lastGeneration: description.GetMountId()}
-	}
 	proto.Merge(state, description.GetState())
-	return l.update(mountstore.Update{State: state, SavedPaths: description.GetSavedPaths()}, mountstore.Deferred)
+	commitfsm.MigrateCopyGroups(state, description.GetSavedPaths())
+	return l.updateProtocol(l.decodeProtocol(state), mountstore.Update{State: state, SavedPaths: description.GetSavedPaths()}, mountstore.Deferred)
+}
+
+// rebaseResumedDigest returns the resumed_digest of a change that a rebase turns from captured into result.
+// It matches only if the run has not edited the change.
+func rebaseResumedDigest(digest string, captured, result manifest.Entry) []byte {
+	if digest != "" && digest == computeChangeDigest(captured) {
+		digest = computeChangeDigest(result)
+	}
+	return []byte(digest)
 }

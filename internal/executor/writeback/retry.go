@@ -3,14 +3,24 @@ package writeback
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/merge"
+	"github.com/quillfern/snapws/internal/executor/upload"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
+
+// maxShortMergeBytes bounds the changed files of a merge whose reservation the leader may revoke.
+const maxShortMergeBytes = 1 << 20
+
+// errRevoked says that storage did not judge an attempt, because another writer had overtaken its revoked reservation.
+var errRevoked = errors.New("the reservation was revoked")
 
 // mergeLoop is the state of a commit with --merge, or of one to which a merge rule applies, or that changes a Git directory.
 //
@@ -19,7 +29,7 @@ import (
 // of those paths wait during a reservation, so whatever does not depend on the head is done before it.
 type mergeLoop struct {
 	*commit
-	contents *contentCache
+	own *merge.Mount
 	// isContended has the changed paths that are known to conflict.
 	isContended map[string]bool
 	// needsTree says that a conflict involves a directory, a move or a Git directory, so that single entries do not suffice.
@@ -36,7 +46,7 @@ type mergeLoop struct {
 func (c *commit) mergeOrReplay(ctx context.Context) (*pb.CommitResponse, error) {
 	preconditions := slices.Collect(convertAll(slices.Values(c.preconditions), proto.CloneOf))
 	response, conflictErr := c.mergeUntilAccepted(ctx)
-	if !apierror.HasCode(conflictErr, apierror.Conflict) {
+	if !apierror.HasCode(conflictErr, apierror.Conflict) && !apierror.HasCode(conflictErr, apierror.Superseded) && !errors.Is(conflictErr, errForgottenCommit) {
 		return response, conflictErr
 	}
 	if first, err := c.lookUpFirstResult(ctx); first == nil || first.GetError() != nil {
@@ -48,12 +58,15 @@ func (c *commit) mergeOrReplay(ctx context.Context) (*pb.CommitResponse, error) 
 }
 
 func (c *commit) mergeUntilAccepted(ctx context.Context) (response *pb.CommitResponse, err error) {
-	loop := &mergeLoop{commit: c, contents: c.newContentCache(c.capture), isContended: map[string]bool{}, needsTree: len(c.gitGroups) > 0}
-	defer loop.contents.close()
-	for change := range c.changes.all() {
-		if c.saved[change.after.Path].diverged {
-			loop.isContended[change.after.Path] = true
-			loop.needsTree = loop.needsTree || change.isDirectory()
+	loop := &mergeLoop{
+		commit: c, own: c.newMergeMount(c.hidePrivateCheckouts(), c.isRequiredOutput),
+		isContended: map[string]bool{}, needsTree: len(c.gitGroups) > 0,
+	}
+	defer loop.own.Close()
+	for change := range c.changes.All() {
+		if c.saved[change.After.Path].diverged {
+			loop.isContended[change.After.Path] = true
+			loop.needsTree = loop.needsTree || change.IsDirectory()
 		}
 	}
 	// A diverged path conflicts for certain, but only a commit ends the caller's own reservation.
@@ -62,9 +75,11 @@ func (c *commit) mergeUntilAccepted(ctx context.Context) (response *pb.CommitRes
 	} else {
 		response, err = loop.reserveAndMerge(ctx)
 	}
-	for isRefusal(err) {
-		if err = loop.addConflicts(err); err != nil {
-			return nil, err
+	for errors.Is(err, errRevoked) || isRefusal(err) {
+		if isRefusal(err) {
+			if err = loop.addConflicts(err); err != nil {
+				return nil, err
+			}
 		}
 		response, err = loop.reserveAndMerge(ctx)
 	}
@@ -87,13 +102,13 @@ func (l *mergeLoop) addConflicts(refusal error) error {
 		if reason := l.findPreconditionReason(path); reason != "" {
 			reasons[path] = reason
 		}
-		change, isChanged := l.changes.find(path)
+		change, isChanged := l.changes.Find(path)
 		isNew := manifest.Generation(conflict.GetGeneration()) > l.mergedGeneration || isChanged && (!l.isContended[path] || l.predictedPath != "")
 		if isChanged {
 			l.isContended[path] = true
 		}
 		hasNewConflict = hasNewConflict || isNew
-		l.needsTree = l.needsTree || !isNew || !isChanged || change.isDirectory()
+		l.needsTree = l.needsTree || !isNew || !isChanged || change.IsDirectory()
 	}
 	if len(reasons) > 0 || !hasNewConflict && hadTree == l.needsTree {
 		return l.newConflictError(conflicts, reasons, "")
@@ -105,8 +120,8 @@ func (l *mergeLoop) addConflicts(refusal error) error {
 // that did not conflict are left out: many writers create the same one, and storage merges that.
 func (l *mergeLoop) listPaths() []string {
 	paths := sortKeys(l.isContended)
-	for change := range l.changes.all() {
-		if path := change.after.Path; !l.isContended[path] && !change.isDirectory() {
+	for change := range l.changes.All() {
+		if path := change.After.Path; !l.isContended[path] && !change.IsDirectory() {
 			paths = append(paths, path)
 		}
 	}
@@ -117,11 +132,20 @@ func (l *mergeLoop) listPaths() []string {
 }
 
 func (l *mergeLoop) reserveAndMerge(ctx context.Context) (*pb.CommitResponse, error) {
-	for change := range l.changes.all() {
-		path := change.after.Path
-		isMergeable := change.after.Kind == manifest.File && max(change.before.Size, change.after.Size) <= maxMergeFileBytes
-		if l.isContended[path] && isMergeable && !l.rules.IsRegenerable(path) && change.group == nil {
-			if _, err := l.contents.readOwnSides(ctx, change); err != nil && !apierror.HasCode(err, apierror.NotFound) {
+	if err := l.capture.WaitForFlush(ctx); err != nil {
+		return nil, err
+	}
+	if err := l.checkNotSuperseded(ctx); err != nil {
+		return nil, err
+	}
+	if err := l.checkChangesAreUncommitted(ctx); err != nil {
+		return nil, err
+	}
+	for change := range l.changes.All() {
+		path := change.After.Path
+		isMergeable := change.After.Kind == manifest.File && max(change.Before.Size, change.After.Size) <= merge.MaxFileBytes
+		if l.isContended[path] && isMergeable && !l.rules.IsRegenerable(path) && change.Group == nil {
+			if _, err := l.own.ReadSides(ctx, change); err != nil && !apierror.HasCode(err, apierror.NotFound) {
 				return nil, err
 			}
 		}
@@ -139,8 +163,10 @@ func (l *mergeLoop) reserveAndMerge(ctx context.Context) (*pb.CommitResponse, er
 	}
 	request := l.newEntriesRequest(paths[:reservedCount])
 	request.MaxInlineBytes = maxHeadInlineBytes
-	appended := l.findAppend()
-	reservation, entries, err := l.Reserve(ctx, &pb.ReserveRequest{Read: request, Append: appended, HeldReservationId: l.record.GetReservationId()})
+	kind, chainedAttemptCount := l.getReservationKind(), l.chainedAttemptCount
+	reservation, entries, err := l.Reserve(ctx, &pb.ReserveRequest{
+		Read: request, Kind: kind, Append: l.findAppend(), HeldReservationId: l.record.GetReservationId(),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -151,34 +177,52 @@ func (l *mergeLoop) reserveAndMerge(ctx context.Context) (*pb.CommitResponse, er
 	if err := l.addPendingAppends(ctx, head, paths[0], entries.GetPendingAppends()); err != nil {
 		return nil, err
 	}
-	if err := l.checkCommittedCopies(ctx, l.changes, func(string) bool { return false }); err != nil {
-		return nil, err
-	}
 	l.mergedGeneration = head.firstGeneration
 	m, err := l.mergeWithHead(ctx, head)
 	if err != nil {
 		return nil, err
 	}
-	defer m.close()
+	defer m.Close()
 	// Storage checks a prediction only as part of a write, so every other outcome needs the real head.
-	if _, isWritten := m.entries[l.predictedPath]; l.predictedPath != "" && (!isWritten || len(m.unresolved) > 0) {
+	if _, isWritten := m.Entries[l.predictedPath]; l.predictedPath != "" && (!isWritten || len(m.Unresolved) > 0) {
 		reservation.Release()
 		l.chainedAttemptCount = maxChainedAttempts
 		return l.reserveAndMerge(ctx)
 	}
-	if len(m.unresolved) > 0 {
+	if len(m.Unresolved) > 0 {
 		reservation.Release()
-		return nil, m.newUnresolvedError(ctx, head.lastGeneration, l.getMergeAdvice())
+		return nil, l.newUnresolvedError(ctx, m, head.lastGeneration, l.getMergeAdvice())
 	}
 	l.adoptGitMerge(m, head.lastGeneration)
 	if err := l.repairMergedChunks(ctx, m); err != nil {
 		return nil, err
 	}
 	p := l.newMergedProposal(m, head)
-	if len(m.entries) == 0 && len(l.times.touches) == 0 {
+	if len(m.Entries) == 0 && len(l.times.touches) == 0 {
 		return l.finishUnchanged(ctx, p)
 	}
-	return l.attempt(ctx, p, reservation.ID.Bytes())
+	response, err := l.attempt(ctx, p, reservation.ID.Bytes())
+	if kind == pb.ReservationKind_RESERVATION_KIND_SHORT_MERGE && apierror.HasCode(err, apierror.Busy) && !l.HasPending() && ctx.Err() == nil {
+		l.chainedAttemptCount = chainedAttemptCount
+		l.endReservation(reservation.ID.Bytes(), l.uploader.HasStage())
+		return nil, errRevoked
+	}
+	return response, err
+}
+
+// getReservationKind calls a merge short if its work during the reservation is small, whatever the head contains.
+func (l *mergeLoop) getReservationKind() pb.ReservationKind {
+	if l.needsTree || len(l.changes) > maxChainedChanges {
+		return pb.ReservationKind_RESERVATION_KIND_UNSPECIFIED
+	}
+	var byteCount int64
+	for change := range l.changes.All() {
+		byteCount += change.After.Size
+	}
+	if byteCount > maxShortMergeBytes {
+		return pb.ReservationKind_RESERVATION_KIND_UNSPECIFIED
+	}
+	return pb.ReservationKind_RESERVATION_KIND_SHORT_MERGE
 }
 
 func (l *mergeLoop) isStale(head *headReading, path string) bool {
@@ -186,15 +230,20 @@ func (l *mergeLoop) isStale(head *headReading, path string) bool {
 	return ok && (entry.changedGeneration > l.getBaseGeneration(path) || l.saved[path].diverged)
 }
 
-func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merger, error) {
+func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merge.Merger, error) {
 	// Without the whole head, the paths that were not read are taken to be unchanged. Storage checks that.
 	tree := l.savedTree
-	for change := range l.changes.all() {
+	for change := range l.changes.All() {
 		// Upstream may have moved a deleted file to any path, or any file onto a deleted output.
-		if path := change.after.Path; !change.after.Exists() && l.isStale(head, path) {
-			l.needsTree = l.needsTree || change.isDeletedOnBothSides(head.entries[path].entry) || l.isRegenerableIn(path, l.savedTree)
-		} else if len(l.request.GetPaths()) > 0 && change.before.Size == 0 && change.after.Kind == manifest.File && l.isStale(head, path) {
-			l.needsTree = true // The file may be a move whose source is not selected.
+		if path := change.After.Path; !change.After.Exists() && l.isStale(head, path) {
+			l.needsTree = l.needsTree || change.IsDeletedOnBothSides(head.entries[path].entry) || changeset.IsRegenerable(l.rules, path, l.savedTree)
+		}
+	}
+	if l.capture.Selection != nil {
+		for before, after := range manifest.Diff(l.savedTree, l.capture.Tree) {
+			// A merged file may be a move whose source is not selected.
+			l.needsTree = l.needsTree || before.Kind == manifest.File && !after.Exists() && !changeset.IsSelected(l.capture, after.Path) &&
+				!changeset.IsRegenerable(l.rules, after.Path, l.savedTree)
 		}
 	}
 	if l.needsTree {
@@ -217,20 +266,21 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 	if err := l.repairChunks(ctx, l.listLocalFiles(l.capture), l.capture.ReadChunk, tree.All()); err != nil {
 		return nil, err
 	}
-	m := l.contents.newMerger(l.request.GetMerge(), tree, func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
+	m := l.own.NewMerger(l.request.GetMerge(), tree, func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
 		content, err := l.readStored(ctx, entry, head.index, head.chunks)
 		return content, markHeadMoved(err)
 	})
-	for change := range l.changes.all() {
-		switch path := change.after.Path; {
+	m.YieldsOutputs = l.savesOutputsPerPath
+	for change := range l.changes.All() {
+		switch path := change.After.Path; {
 		case l.isGitChange(change):
-		case l.request.GetMerge() == pb.MergeMode_MERGE_MODE_NONE && l.times.getRole(change.after) == roleRegenerable:
+		case l.request.GetMerge() == pb.MergeMode_MERGE_MODE_NONE && l.times.getRole(change.After) == changeset.RoleRegenerable:
 			// Another commit came first, so storage would omit it.
-			m.skipped = append(m.skipped, &pb.SkippedPath{Path: []byte(path), Reason: reasonStaleRegenerable})
-		case !l.isStale(head, path):
-			m.entries[path] = change.after
+			m.Skipped = append(m.Skipped, &pb.SkippedPath{Path: []byte(path), Reason: reasonStaleRegenerable})
+		case !l.isStale(head, path), l.isPossibleTarget(path) && head.entries[path].changedGeneration <= l.getBaseGeneration(path):
+			m.Entries[path] = change.After
 		default:
-			if err := m.mergeChange(ctx, change); err != nil {
+			if err := m.MergeChange(ctx, change); err != nil {
 				return nil, err
 			}
 		}
@@ -238,8 +288,7 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 	if err := l.mergeGitGroups(ctx, m, head); err != nil {
 		return nil, err
 	}
-	m.mergeStructure()
-	return m, m.checkDeletedOutputs(ctx)
+	return m, m.Finish(ctx)
 }
 
 // markHeadMoved converts the error of reading a head, which no pin protects once a newer one exists.
@@ -250,24 +299,25 @@ func markHeadMoved(err error) error {
 	return err
 }
 
-func (l *mergeLoop) newMergedProposal(m *merger, head *headReading) *proposal {
-	writes := convertAll(slices.Values(m.listEntries()), func(entry manifest.Entry) write {
-		w := write{entry: entry, baseGeneration: l.getBaseGeneration(entry.Path)}
-		if change, isChanged := l.changes.find(entry.Path); !isChanged || l.isStale(head, entry.Path) || l.isGitChange(change) {
-			w.baseGeneration, w.replaced = cmp.Or(head.entries[entry.Path].readGeneration, head.lastGeneration), m.head.Get(entry.Path)
-			w.expectsReplaced = entry.Path == l.predictedPath
+func (l *mergeLoop) newMergedProposal(m *merge.Merger, head *headReading) *proposal {
+	writes := convertAll(slices.Values(m.ListEntries()), func(entry manifest.Entry) upload.Write {
+		w := upload.Write{Entry: entry, BaseGeneration: l.getBaseGeneration(entry.Path)}
+		change, isChanged := l.changes.Find(entry.Path)
+		if w.ParentBaseGeneration = l.getParentBase(change); !isChanged || l.isStale(head, entry.Path) || l.isGitChange(change) {
+			w.BaseGeneration, w.Replaced = cmp.Or(head.entries[entry.Path].readGeneration, head.lastGeneration), m.Head.Get(entry.Path)
+			w.ExpectsReplaced = entry.Path == l.predictedPath
 		}
 		return w
 	})
-	savedPaths := convertAll(l.changes.all(), func(c change) *pb.SavedPath {
-		path := c.after.Path
-		saved := &pb.SavedPath{Entry: c.after.ToProto()}
+	savedPaths := convertAll(l.changes.All(), func(c changeset.Change) *pb.SavedPath {
+		path := c.After.Path
+		saved := &pb.SavedPath{Entry: c.After.ToProto()}
 		// The precondition of a Git directory proves that the new generation has the entries that were left as they are.
-		_, isConfirmed := m.entries[path]
-		if isConfirmed = isConfirmed || l.isGitChange(c) && len(m.entries) > 0; !isConfirmed || !m.getResult(path).HasSameContent(c.after) {
-			saved.Diverged, saved.BaseGeneration, saved.Content = true, uint64(l.saved[path].baseGeneration), l.contents.sides[path].ours
+		_, isConfirmed := m.Entries[path]
+		if isConfirmed = isConfirmed || l.isGitChange(c) && len(m.Entries) > 0; !isConfirmed || !m.GetResult(path).HasSameContent(c.After) {
+			saved.Diverged, saved.BaseGeneration, saved.Content = true, uint64(l.saved[path].baseGeneration), l.own.Sides[path].Ours
 		}
 		return saved
 	})
-	return &proposal{writes: writes, savedPaths: savedPaths, skipped: m.skipped, read: m.readChunk}
+	return &proposal{writes: writes, savedPaths: savedPaths, skipped: m.Skipped, read: m.ReadChunk}
 }

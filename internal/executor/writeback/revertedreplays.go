@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/merge"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -14,19 +16,17 @@ import (
 // The mount then has no change at that path, although the head has the first commit's. The run may have meant to drop
 // its duplicate or to change the path again, as by deleting a temporary file. So that is a conflict, which a rebase resolves.
 
-const reasonRevertedReplay = "this mount undid a replayed change of it"
-
 // listRevertedReplays returns the undonePaths that conflict if the head's content differs from the mount's.
 func (l *CommitState) listRevertedReplays(capture *snapshot.Capture, undonePaths []string) []string {
 	return slices.DeleteFunc(slices.Clone(undonePaths), func(path string) bool {
-		return uint64(l.getBaseGeneration(path)) >= l.state.GetSuperseding().GetResponse().GetGeneration() ||
-			!capture.Tree.Get(path).HasSameContent(l.savedTree.Get(path)) || l.isRegenerableIn(path, capture.Tree)
+		return uint64(l.getBaseGeneration(path)) >= l.protocol.Duplicates().GetResponse().GetGeneration() ||
+			!capture.Tree.Get(path).HasSameContent(l.savedTree.Get(path)) || changeset.IsRegenerable(l.rules, path, capture.Tree)
 	})
 }
 
 // describeRevertedReplays returns the reverted replays as changes from the replayed content.
 // It does not read the head, because status and unmount must work without storage.
-func (l *CommitState) describeRevertedReplays(capture *snapshot.Capture, changes changeList) (messages []*pb.PathChange) {
+func (l *CommitState) describeRevertedReplays(capture *snapshot.Capture, changes changeset.List) (messages []*pb.PathChange) {
 	for _, path := range l.listRevertedReplays(capture, l.listUndonePaths(capture, changes)) {
 		exists := capture.Tree.Get(path).Exists()
 		isAdded := exists && l.isSkippableReplay(manifest.Entry{Path: path})
@@ -57,33 +57,5 @@ func (c *commit) checkRevertedReplays(ctx context.Context, undonePaths []string)
 			return result, c.explainRefusal(err)
 		}
 	}
-	return nil, c.explainCommittedChanges(conflicts, reasonRevertedReplay)
-}
-
-// mergeRevertedReplays applies --ours and --theirs to the reverted replays, and to their atomic groups.
-func (g groupMerger) mergeRevertedReplays(ctx context.Context, changes changeList) error {
-	for _, path := range g.listRevertedReplays(g.capture, g.listUndonePaths(g.capture, changes)) {
-		if g.capture.Tree.Get(path).HasSameContent(g.head.Get(path)) {
-			continue
-		}
-		if err := g.mergeUndoneChange(ctx, path, reasonRevertedReplay); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// mergeUndoneChange applies --ours and --theirs to a conflicting path that has no change, and to its atomic group.
-func (g groupMerger) mergeUndoneChange(ctx context.Context, path, reason string) error {
-	if group := g.classifier.Classify(path).Group; group != nil && !g.isDecided[path] {
-		if err := g.mergeGroup(ctx, group, reasonAtomic); err != nil {
-			return err
-		}
-	}
-	if choice := g.getChoice(path); choice == neither {
-		g.unresolved[path] = reason
-	} else if choice == ours && !g.isDecided[path] {
-		g.entries[path] = g.capture.Tree.Get(path)
-	}
-	return nil
+	return nil, c.explainCommittedChanges(conflicts, merge.ReasonRevertedReplay)
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/chunk"
@@ -75,7 +76,7 @@ func removeCoveredPaths(outcome *pb.CommitOutcome, isRemoved func(path string) b
 
 // forEachPendingChange visits the entries of the pending commit that change content.
 func (l *CommitState) forEachPendingChange(visit func(manifest.Entry)) error {
-	pending := l.state.GetPending()
+	pending := l.protocol.Attempt()
 	for index := range pending.GetPageCount() + 1 {
 		page, err := pending.GetSavedPaths(), error(nil)
 		if index < pending.GetPageCount() {
@@ -97,7 +98,7 @@ func (l *CommitState) forEachPendingChange(visit func(manifest.Entry)) error {
 
 // isSameWork reports whether the commit of the replayed response has saved the work of the open request. Skipping a change relies on that.
 func (l *CommitState) isSameWork(response *pb.CommitResponse) bool {
-	return response.GetChanged() && !l.state.GetOpenRequest().GetHasInheritedKey()
+	return response.GetChanged() && !l.protocol.HasInheritedKey()
 }
 
 // getLastOwnGeneration returns the generation of the last commit that the mount made or inherited, also across rebases, or 0.
@@ -107,12 +108,12 @@ func (l *CommitState) getLastOwnGeneration() uint64 {
 
 // addSuperseding returns the superseding outcome after the pending commit got the replayed response.
 func (l *CommitState) addSuperseding(response *pb.CommitResponse) (*pb.CommitOutcome, error) {
-	previous := l.state.GetSuperseding()
+	previous := l.protocol.Duplicates()
 	isCovered, hasNewChange := listCoveredPaths(previous), false
 	if previous != nil && len(isCovered) == 0 {
 		return previous, nil
 	}
-	outcome := &pb.CommitOutcome{RequestKey: l.state.GetPending().GetCommand().GetRequestKey(), Response: response}
+	outcome := &pb.CommitOutcome{RequestKey: l.protocol.Attempt().GetCommand().GetRequestKey(), Response: response}
 	if previous.GetResponse().GetGeneration() > response.GetGeneration() { // listRevertedReplays needs the newest generation.
 		outcome.RequestKey, outcome.Response = previous.GetRequestKey(), previous.GetResponse()
 	}
@@ -133,7 +134,7 @@ func (l *CommitState) addSuperseding(response *pb.CommitResponse) (*pb.CommitOut
 		}
 		isCovered[entry.Path], hasNewChange, latestDigests[digest[:pathDigestBytes]] = true, true, digest
 		// A checkpointed change can hold other work than that of this key, as can a path that the mount's own commit lacks.
-		isCheckpointed := saved.changeSetID != "" || digest == saved.resumedDigest
+		isCheckpointed := saved.resumedDigest != ""
 		if l.isSameWork(response) && !isCheckpointed && (!hasOwnSavedPaths || uint64(saved.baseGeneration) == response.GetGeneration()) {
 			outcome.SkippableDigests = append(outcome.SkippableDigests, []byte(digest))
 		}
@@ -156,18 +157,18 @@ func (l *CommitState) addSuperseding(response *pb.CommitResponse) (*pb.CommitOut
 
 // removeSavedPaths returns the superseding outcome without the paths of the pending commit, which storage has accepted.
 func (l *CommitState) removeSavedPaths() (*pb.CommitOutcome, error) {
-	if l.state.GetSuperseding() == nil {
+	if l.protocol.Duplicates() == nil {
 		return nil, nil
 	}
 	isSaved := map[string]bool{}
 	err := l.forEachPendingChange(func(entry manifest.Entry) { isSaved[entry.Path] = true })
-	return removeCoveredPaths(l.state.GetSuperseding(), func(path string) bool { return isSaved[path] }), err
+	return removeCoveredPaths(l.protocol.Duplicates(), func(path string) bool { return isSaved[path] }), err
 }
 
 // rebaseSuperseding returns the superseding outcome after a rebase of captured that leaves the changes in remaining.
 // It no longer covers the dropped changes, and the merge result of a skippable change is skippable in its place.
 func (l *CommitState) rebaseSuperseding(captured manifest.Tree, remaining []manifest.Entry) *pb.CommitOutcome {
-	outcome := l.state.GetSuperseding()
+	outcome := l.protocol.Duplicates()
 	if outcome == nil || len(remaining) == 0 {
 		return nil
 	}
@@ -190,7 +191,7 @@ func (l *CommitState) rebaseSuperseding(captured manifest.Tree, remaining []mani
 
 // NarrowSuperseding stops covering the changes that a finished live rebase has dropped.
 func (l *CommitState) NarrowSuperseding(plan *LivePlan) error {
-	if l.state.GetSuperseding() == nil {
+	if l.protocol.Duplicates() == nil {
 		return nil
 	}
 	head := plan.head.Tree()
@@ -199,43 +200,41 @@ func (l *CommitState) NarrowSuperseding(plan *LivePlan) error {
 }
 
 func (l *CommitState) storeSuperseding(outcome *pb.CommitOutcome) error {
-	if outcome == l.state.GetSuperseding() {
+	if outcome == l.protocol.Duplicates() {
 		return nil
 	}
-	state := l.newState()
-	state.Superseding = outcome
-	return l.update(mountstore.Update{State: state}, mountstore.Synced)
+	return l.updateProtocol(l.protocol.WithDuplicates(outcome), mountstore.Update{State: l.state}, mountstore.Synced)
 }
 
 // splitReplayedChanges divides changes into new work and replayed changes. mixedPath is a replayed change that cannot be skipped, or "".
-func (l *CommitState) splitReplayedChanges(changes changeList) (others, replayed changeList, mixedPath string) {
-	outcome := l.state.GetSuperseding()
+func (l *CommitState) splitReplayedChanges(changes changeset.List) (others, replayed changeset.List, mixedPath string) {
+	outcome := l.protocol.Duplicates()
 	isCovered, isParent, isOtherGroup := listCoveredPaths(outcome), map[string]bool{}, map[string]bool{}
 	isOther := func(path string) bool { return len(isCovered) > 0 && !isCovered[path] }
-	for c := range changes.all() {
-		if !isOther(c.after.Path) {
+	for c := range changes.All() {
+		if !isOther(c.After.Path) {
 			continue
 		}
-		for ancestor := range manifest.Ancestors(c.after.Path) {
+		for ancestor := range manifest.Ancestors(c.After.Path) {
 			isParent[ancestor] = true
 		}
-		if c.group != nil {
-			isOtherGroup[c.group.GetKey()] = true
+		if c.Group != nil {
+			isOtherGroup[c.Group.GetKey()] = true
 		}
 	}
 	// isRemovedByOther has the directories that new work deletes or replaces. They precede their descendants.
 	isRemovedByOther := map[string]bool{}
 	for _, listed := range changes {
-		c, path := listed.expand(), listed.GetPath()
-		if isOther(path) || isParent[path] && c.after.Kind == manifest.Directory {
-			if others = append(others, listed); c.before.Kind == manifest.Directory && c.after.Kind != manifest.Directory {
+		c, path := listed.Expand(), listed.GetPath()
+		if isOther(path) || isParent[path] && c.After.Kind == manifest.Directory {
+			if others = append(others, listed); c.Before.Kind == manifest.Directory && c.After.Kind != manifest.Directory {
 				isRemovedByOther[path] = true
 			}
 			continue
 		}
 		replayed = append(replayed, listed)
-		isNeeded := isBelowAny(path, isRemovedByOther) || c.group != nil && isOtherGroup[c.group.GetKey()]
-		if mixedPath == "" && (!l.isSkippableReplay(c.after) || isNeeded) {
+		isNeeded := changeset.IsBelowAny(path, isRemovedByOther) || c.Group != nil && isOtherGroup[c.Group.GetKey()]
+		if mixedPath == "" && (!l.isSkippableReplay(c.After) || isNeeded) {
 			mixedPath = path
 		}
 	}
@@ -243,17 +242,17 @@ func (l *CommitState) splitReplayedChanges(changes changeList) (others, replayed
 }
 
 func (l *CommitState) isSkippableReplay(entry manifest.Entry) bool {
-	_, found := slices.BinarySearchFunc(l.state.GetSuperseding().GetSkippableDigests(), []byte(computeChangeDigest(entry)), slices.Compare)
+	_, found := slices.BinarySearchFunc(l.protocol.Duplicates().GetSkippableDigests(), []byte(computeChangeDigest(entry)), slices.Compare)
 	return found
 }
 
 // markCommittedDirectories makes each replayed change of a directory skippable that came from a checkpoint, and whose result the head has.
 func (c *commit) markCommittedDirectories(ctx context.Context) error {
-	isCovered := listCoveredPaths(c.state.GetSuperseding())
+	isCovered := listCoveredPaths(c.protocol.Duplicates())
 	var paths []string
-	for change := range c.changes.all() {
-		path := change.after.Path
-		if isCovered[path] && change.isDirectory() && c.saved[path].resumedDigest == computeChangeDigest(change.after) && !c.isSkippableReplay(change.after) {
+	for change := range c.changes.All() {
+		path := change.After.Path
+		if isCovered[path] && change.IsDirectory() && c.saved[path].resumedDigest == computeChangeDigest(change.After) && !c.isSkippableReplay(change.After) {
 			paths = append(paths, path)
 		}
 	}
@@ -264,7 +263,7 @@ func (c *commit) markCommittedDirectories(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	outcome := proto.CloneOf(c.state.GetSuperseding())
+	outcome := proto.CloneOf(c.protocol.Duplicates())
 	for _, path := range paths {
 		if entry := c.capture.Tree.Get(path); entry.HasSameContent(head.entries[path].entry) {
 			outcome.SkippableDigests = append(outcome.SkippableDigests, []byte(computeChangeDigest(entry)))
@@ -274,7 +273,7 @@ func (c *commit) markCommittedDirectories(ctx context.Context) error {
 	return c.storeSuperseding(outcome)
 }
 
-func addReplayedPaths(skipped []*pb.SkippedPath, replayed changeList) []*pb.SkippedPath {
+func addReplayedPaths(skipped []*pb.SkippedPath, replayed changeset.List) []*pb.SkippedPath {
 	for _, listed := range replayed {
 		skipped = append(skipped, &pb.SkippedPath{Path: []byte(listed.GetPath()), Reason: reasonReplayed})
 	}
@@ -282,8 +281,8 @@ func addReplayedPaths(skipped []*pb.SkippedPath, replayed changeList) []*pb.Skip
 }
 
 // removeSkippedReplays moves the replayed changes that a commit has skipped from changes to skipped.
-func (l *CommitState) removeSkippedReplays(changes changeList, skipped []*pb.SkippedPath) (changeList, []*pb.SkippedPath) {
-	if l.state.GetSuperseding().GetIsSkipped() {
+func (l *CommitState) removeSkippedReplays(changes changeset.List, skipped []*pb.SkippedPath) (changeset.List, []*pb.SkippedPath) {
+	if l.protocol.Duplicates().GetIsSkipped() {
 		if others, replayed, mixedPath := l.splitReplayedChanges(changes); mixedPath == "" {
 			return others, addReplayedPaths(skipped, replayed)
 		}
@@ -292,10 +291,10 @@ func (l *CommitState) removeSkippedReplays(changes changeList, skipped []*pb.Ski
 }
 
 // listUndonePaths returns the covered paths that capture selects, and that are not among its changes, in order.
-func (l *CommitState) listUndonePaths(capture *snapshot.Capture, changes changeList) []string {
-	return slices.DeleteFunc(sortKeys(listCoveredPaths(l.state.GetSuperseding())), func(path string) bool {
-		_, isChanged := changes.find(path)
-		return isChanged || !isSelected(capture, path)
+func (l *CommitState) listUndonePaths(capture *snapshot.Capture, changes changeset.List) []string {
+	return slices.DeleteFunc(sortKeys(listCoveredPaths(l.protocol.Duplicates())), func(path string) bool {
+		_, isChanged := changes.Find(path)
+		return isChanged || !changeset.IsSelected(capture, path)
 	})
 }
 
@@ -313,9 +312,9 @@ func (c *commit) lookUpFirstResult(ctx context.Context) (*pb.Result, error) {
 
 // removeUndoneChanges stops covering the paths of listUndonePaths, or returns a conflict if the head keeps their changes.
 func (c *commit) removeUndoneChanges(ctx context.Context) error {
-	outcome := c.state.GetSuperseding()
+	outcome := c.protocol.Duplicates()
 	if len(outcome.GetResponse().GetSkipped()) == 0 && c.capture.Selection == nil {
-		return c.storeSuperseding(replaceCoveredPaths(outcome, slices.Collect(convertAll(slices.Values(c.changes), listedChange.GetPath))))
+		return c.storeSuperseding(replaceCoveredPaths(outcome, slices.Collect(convertAll(slices.Values(c.changes), changeset.ListedChange.GetPath))))
 	}
 	undonePaths := c.listUndonePaths(c.capture, c.changes)
 	if len(undonePaths) == 0 {
@@ -341,17 +340,20 @@ func (c *commit) removeUndoneChanges(ctx context.Context) error {
 
 // resolveReplayedChanges keeps the replayed changes in c.changes, skips them, or refuses the commit, as the request says.
 func (c *commit) resolveReplayedChanges(ctx context.Context) error {
-	if c.state.GetSuperseding() == nil {
+	if c.protocol.Duplicates() == nil {
 		return nil
 	}
+	if err := c.capture.WaitForFlush(ctx); err != nil {
+		return err
+	}
 	mode := c.request.GetReplayedChanges()
-	if err := c.removeUndoneChanges(ctx); err != nil || c.state.GetSuperseding() == nil || mode == pb.ReplayedChanges_REPLAYED_CHANGES_SAVE {
+	if err := c.removeUndoneChanges(ctx); err != nil || c.protocol.Duplicates() == nil || mode == pb.ReplayedChanges_REPLAYED_CHANGES_SAVE {
 		return err
 	}
 	if err := c.markCommittedDirectories(ctx); err != nil {
 		return err
 	}
-	outcome := c.state.GetSuperseding()
+	outcome := c.protocol.Duplicates()
 	others, replayed, mixedPath := c.splitReplayedChanges(c.changes)
 	if len(replayed) == 0 {
 		return nil
@@ -387,10 +389,10 @@ func markResumedChanges(savedPaths []*pb.SavedPath, base manifest.Tree, changes 
 }
 
 // markDirectoryChanges is markResumedChanges for the changes of directories, which need not have a change set. savedPaths are those of a new checkpoint.
-func (l *CommitState) markDirectoryChanges(savedPaths map[string]*pb.SavedPath, changes changeList) {
-	for c := range changes.all() {
-		if c.isDirectory() {
-			l.getSavedMessage(savedPaths, c.after.Path).ResumedDigest = []byte(computeChangeDigest(c.after))
+func (l *CommitState) markDirectoryChanges(savedPaths map[string]*pb.SavedPath, changes changeset.List) {
+	for c := range changes.All() {
+		if c.IsDirectory() {
+			l.getSavedMessage(savedPaths, c.After.Path).ResumedDigest = []byte(computeChangeDigest(c.After))
 		}
 	}
 }
@@ -398,8 +400,8 @@ func (l *CommitState) markDirectoryChanges(savedPaths map[string]*pb.SavedPath, 
 // listResumedPaths returns the saved paths, on top of head, that mark the changes of plan which the mount has not edited since it resumed them.
 func (l *CommitState) listResumedPaths(plan *RebasePlan, head manifest.Tree) (savedPaths []*pb.SavedPath) {
 	for _, entry := range plan.Changes {
-		if digest := l.saved[entry.Path].resumedDigest; digest != "" && digest == computeChangeDigest(plan.capturedTree.Get(entry.Path)) {
-			savedPaths = append(savedPaths, &pb.SavedPath{Entry: head.Get(entry.Path).ToProto(), ResumedDigest: []byte(computeChangeDigest(entry))})
+		if digest := rebaseResumedDigest(l.saved[entry.Path].resumedDigest, plan.capturedTree.Get(entry.Path), entry); len(digest) > 0 {
+			savedPaths = append(savedPaths, &pb.SavedPath{Entry: head.Get(entry.Path).ToProto(), ResumedDigest: digest})
 		}
 	}
 	return savedPaths

@@ -9,10 +9,11 @@ import (
 	"sync"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/executor/upload"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -21,7 +22,6 @@ const (
 	reasonTimeYielded      = "modification time, of a path that another commit changed"
 	reasonTimePrecondition = "modification time, of a commit whose precondition failed"
 	reasonTimeReadOnly     = "modification time, in a read-only mount"
-	reasonTimeVersion      = "modification time, which is saved once every storage node is upgraded"
 	reasonStaleRegenerable = "regenerable, and another commit changed the workspace after it was mounted"
 	reasonStaleOutput      = "modification time, of a build output whose input another commit changed"
 )
@@ -30,10 +30,10 @@ const (
 // Storage decides from those what is stale (see package state), so the plan holds for every attempt, merged or not.
 // The zero value adds nothing.
 type timePlan struct {
-	// roles has the role of each changed path, except the most common one, roleSource.
+	// roles has the role of each changed path, except the most common one, changeset.RoleSource.
 	roles map[string]pb.ChangeRole
 	// added is sorted by path. Its paths are not among the commit's changes.
-	added []write
+	added []upload.Write
 	// touches are the files whose time alone the run changed.
 	touches []manifest.Entry
 	// rankedTimes holds the distinct times of the files whose order storage keeps, ascending. Those are the changed sources,
@@ -52,17 +52,17 @@ type timePlan struct {
 func (l *CommitState) findTouches(ctx context.Context, capture *snapshot.Capture) (touches []manifest.Entry) {
 	stores := newClassifier(ctx, l.rules, capture, capture.Tree) // After a failed read it takes a file for data, which only saves a time.
 	for before, after := range manifest.Diff(l.savedTree, capture.Tree) {
-		isTouched := after.Kind != manifest.Directory && before.HasSameContent(after) && isSelected(capture, after.Path)
-		if isTouched && !isInGitDirectory(after.Path) && !stores.IsPostgresData(after.Path) && stores.FindRole(after.Path).Role == pathrules.Data {
+		isTouched := after.Kind != manifest.Directory && before.HasSameContent(after) && changeset.IsSelected(capture, after.Path)
+		if isTouched && !changeset.IsInGitDirectory(after.Path) && !stores.IsPostgresData(after.Path) && stores.FindRole(after.Path).Role == pathrules.Data {
 			touches = append(touches, after)
 		}
 	}
 	return touches
 }
 
-// AddTouches returns changes, which is in path order, with the files whose time alone has changed.
-func (l *CommitState) AddTouches(ctx context.Context, changes []*pb.PathChange, capture *snapshot.Capture) []*pb.PathChange {
-	for _, entry := range l.findTouches(ctx, capture) {
+// addTouches returns changes, which is in path order, with the files whose time alone has changed.
+func addTouches(changes []*pb.PathChange, touches []manifest.Entry) []*pb.PathChange {
+	for _, entry := range touches {
 		changes = append(changes, &pb.PathChange{Path: []byte(entry.Path), Kind: manifest.TouchedKind})
 	}
 	slices.SortStableFunc(changes, func(a, b *pb.PathChange) int { return slices.Compare(a.GetPath(), b.GetPath()) })
@@ -77,15 +77,10 @@ func (c *commit) skipTouches(touches []manifest.Entry, reason string) {
 }
 
 // planTimes fills c.times from the complete list of changes.
-func (c *commit) planTimes(ctx context.Context) (err error) {
-	if err := c.retainMoves(ctx); err != nil {
-		return err
-	}
+func (c *commit) planTimes(ctx context.Context) error {
 	var omittedMoves map[string]string
-	if c.isRequiredOutput, omittedMoves, err = c.findRequiredOutputs(ctx, c.capture, c.changes); err != nil {
-		return err
-	}
-	touches := c.findTouches(ctx, c.capture)
+	c.isRequiredOutput, omittedMoves = c.findRequiredOutputs(c.capture, c.changes, c.moves)
+	touches := c.findSavedTouches(ctx, c.capture, c.private)
 	switch {
 	case len(touches) == 0 && len(c.changes) == 0:
 		return nil
@@ -93,21 +88,16 @@ func (c *commit) planTimes(ctx context.Context) (err error) {
 		c.skipTouches(touches, reasonTimeReadOnly)
 		return nil
 	}
-	// A restarted executor may not have seen the active version yet.
-	if err := c.storage.RequireVersion(ctx, format.StateVersion2, "saving modification times"); err != nil {
-		c.skipTouches(touches, reasonTimeVersion)
-		return ctx.Err()
-	}
-	classifier := c.newBuildClassifier(c.capture.Tree, c.capture.ReadChunk)
+	classifier := changeset.NewBuildClassifier(c.rules, c.capture.Tree, c.capture.ReadChunk)
 	c.times = timePlan{roles: map[string]pb.ChangeRole{}, touches: touches}
 	hasOutputs := c.classifyChanges(ctx, classifier)
 	for _, entry := range touches {
-		role := classifier.classifyFile(ctx, entry, false)
-		hasOutputs = hasOutputs || isOutputRole(role)
+		role := classifier.ClassifyFile(ctx, entry, false)
+		hasOutputs = hasOutputs || changeset.IsOutputRole(role)
 		c.addTimeWrite(entry, role)
 	}
 	if hasOutputs {
-		if err := c.backdateUnsavedBuilds(ctx, classifier.inputs); err != nil {
+		if err := c.backdateUnsavedBuilds(ctx, classifier.Inputs); err != nil {
 			return err
 		}
 		c.addLocalTimes()
@@ -116,59 +106,60 @@ func (c *commit) planTimes(ctx context.Context) (err error) {
 	c.rankTimes()
 	c.addDirectoryTimes()
 	c.addOmittedDeletions()
-	slices.SortFunc(c.times.added, func(a, b write) int { return strings.Compare(a.entry.Path, b.entry.Path) })
-	c.times.outputInputs = classifier.listInputs()
-	return classifier.err
+	slices.SortFunc(c.times.added, func(a, b upload.Write) int { return strings.Compare(a.Entry.Path, b.Entry.Path) })
+	c.times.outputInputs = classifier.ListInputs()
+	return classifier.Err
 }
 
 // classifyChanges gives each change its role. Storage omits all regenerable changes or none, so the rest must be a valid delta:
 // a directory that another change needs is not regenerable. Nor are the changes of a run that only removes regenerable files.
-func (c *commit) classifyChanges(ctx context.Context, classifier *buildClassifier) (hasOutputs bool) {
+func (c *commit) classifyChanges(ctx context.Context, classifier *changeset.BuildClassifier) (hasOutputs bool) {
 	isRebuilt, isNeeded, isSavedFile := map[string]bool{}, map[string]bool{}, map[string]bool{}
-	for change := range c.changes.all() {
-		if !change.after.Exists() {
+	isPartlySavable := changeset.MemoizePartlySavable(c.rules, c.capture.Tree)
+	for change := range c.changes.All() {
+		if !change.After.Exists() {
 			continue
 		}
-		role := roleNone
-		if change.after.Kind != manifest.Directory {
+		role := changeset.RoleNone
+		if change.After.Kind != manifest.Directory {
 			// The caller of a put has no other copy, and a file that commit --path names may be the target of an unselected move.
-			isRequired := change.group != nil || c.isRequiredOutput[change.after.Path] || c.isTransient || c.isNamedOutput(classifier, change.after)
-			role = classifier.classifyFile(ctx, change.after, isRequired)
-		} else if change.group == nil && classifier.findRegenerableRoot(change.after) != "" && !c.isNamedOutput(classifier, change.after) {
-			role = roleRegenerable
+			isRequired := change.Group != nil || c.isRequiredOutput[change.After.Path] || c.sentPaths != nil || c.isNamedOutput(classifier, change.After)
+			role = classifier.ClassifyFile(ctx, change.After, isRequired || c.savesOutputsPerPath && isPartlySavable(change.After.Path))
+		} else if change.Group == nil && classifier.FindRegenerableRoot(change.After) != "" && !c.isNamedOutput(classifier, change.After) {
+			role = changeset.RoleRegenerable
 		}
-		if hasOutputs = hasOutputs || isOutputRole(role); role != roleSource {
-			c.times.roles[change.after.Path] = role
+		if hasOutputs = hasOutputs || changeset.IsOutputRole(role); role != changeset.RoleSource {
+			c.times.roles[change.After.Path] = role
 		}
-		if root := classifier.findRegenerableRoot(change.after); role == roleRegenerable {
+		if root := classifier.FindRegenerableRoot(change.After); role == changeset.RoleRegenerable {
 			isRebuilt[root] = true
 		} else if root != "" {
-			isSavedFile[change.after.Path] = change.after.Kind != manifest.Directory
-			for ancestor := range manifest.Ancestors(change.after.Path) {
+			isSavedFile[change.After.Path] = change.After.Kind != manifest.Directory
+			for ancestor := range manifest.Ancestors(change.After.Path) {
 				isNeeded[ancestor] = true
 			}
 		}
 	}
 	for directory := range isNeeded {
-		c.times.roles[directory] = roleNone
+		c.times.roles[directory] = changeset.RoleNone
 	}
-	for change := range c.changes.all() {
-		if len(isRebuilt) == 0 || change.after.Exists() || change.group != nil || isBelowAny(change.after.Path, isSavedFile) {
+	for change := range c.changes.All() {
+		if len(isRebuilt) == 0 || change.After.Exists() || change.Group != nil || changeset.IsBelowAny(change.After.Path, isSavedFile) {
 			continue
 		}
-		if isRebuilt[classifier.findRegenerableRoot(change.before)] && !c.isNamedOutput(classifier, change.before) {
-			c.times.roles[change.after.Path] = roleRegenerable
+		if isRebuilt[classifier.FindRegenerableRoot(change.Before)] && !c.isNamedOutput(classifier, change.Before) {
+			c.times.roles[change.After.Path] = changeset.RoleRegenerable
 		}
 	}
 	return hasOutputs
 }
 
 // isNamedOutput reports whether the commit selects a regenerable entry by a path that is regenerable itself.
-func (c *commit) isNamedOutput(classifier *buildClassifier, entry manifest.Entry) bool {
+func (c *commit) isNamedOutput(classifier *changeset.BuildClassifier, entry manifest.Entry) bool {
 	if c.capture.Selection == nil {
 		return false
 	}
-	parent, _ := manifest.SplitPath(classifier.findRegenerableRoot(entry))
+	parent, _ := manifest.SplitPath(classifier.FindRegenerableRoot(entry))
 	return !c.capture.Selection.Contains(parent)
 }
 
@@ -176,15 +167,15 @@ func (c *commit) isNamedOutput(classifier *buildClassifier, entry manifest.Entry
 func (c *commit) rankTimes() {
 	p := &c.times
 	var otherTimes []int64
-	for change := range c.changes.all() {
-		if role := p.getRole(change.after); isSourceRole(role) {
-			p.rankedTimes = append(p.rankedTimes, change.after.ModifiedNanos)
-		} else if role == roleOutput {
-			otherTimes, p.ranksOutputs = append(otherTimes, change.after.ModifiedNanos), true
+	for change := range c.changes.All() {
+		if role := p.getRole(change.After); changeset.IsSourceRole(role) {
+			p.rankedTimes = append(p.rankedTimes, change.After.ModifiedNanos)
+		} else if role == changeset.RoleOutput {
+			otherTimes, p.ranksOutputs = append(otherTimes, change.After.ModifiedNanos), true
 		}
 	}
 	for _, w := range p.added {
-		otherTimes, p.ranksOutputs = append(otherTimes, w.entry.ModifiedNanos), p.ranksOutputs || w.role == roleOutput
+		otherTimes, p.ranksOutputs = append(otherTimes, w.Entry.ModifiedNanos), p.ranksOutputs || w.Role == changeset.RoleOutput
 	}
 	if p.ranksOutputs = p.ranksOutputs && len(p.rankedTimes) > 0; p.ranksOutputs {
 		p.rankedTimes = append(p.rankedTimes, otherTimes...)
@@ -192,8 +183,8 @@ func (c *commit) rankTimes() {
 	slices.Sort(p.rankedTimes)
 	p.rankedTimes = slices.Compact(p.rankedTimes)
 	for index, w := range p.added {
-		if p.ranksOutputs && w.role != roleRegenerable {
-			p.added[index].timeRank = p.getRank(w.entry)
+		if p.ranksOutputs && w.Role != changeset.RoleRegenerable {
+			p.added[index].TimeRank = p.getRank(w.Entry)
 		}
 	}
 }
@@ -207,18 +198,20 @@ func (p *timePlan) getRole(entry manifest.Entry) pb.ChangeRole {
 	if role, ok := p.roles[entry.Path]; ok || p.roles == nil || !entry.Exists() || entry.Kind == manifest.Directory {
 		return role
 	}
-	return roleSource
+	return changeset.RoleSource
 }
 
 func (c *commit) addTimeWrite(entry manifest.Entry, role pb.ChangeRole) {
-	c.times.added = append(c.times.added, write{entry: entry, baseGeneration: c.getBaseGeneration(entry.Path), replaced: entry, isTimeOnly: true, role: role})
+	c.times.added = append(c.times.added, upload.Write{
+		Entry: entry, BaseGeneration: c.getBaseGeneration(entry.Path), Replaced: entry, IsTimeOnly: true, Role: role,
+	})
 }
 
 // addLocalTimes saves the times that a rebase gave to sources. Without them, outputs from before the rebase would pass as current.
 func (c *commit) addLocalTimes() {
 	for path, saved := range c.saved {
 		if entry := c.savedTree.Get(path); saved.hasLocalTime && entry.Equal(c.capture.Tree.Get(path)) {
-			c.addTimeWrite(entry, roleNone)
+			c.addTimeWrite(entry, changeset.RoleNone)
 		}
 	}
 }
@@ -226,19 +219,19 @@ func (c *commit) addLocalTimes() {
 // addDirectoryTimes saves the time of each unchanged directory that gains or loses an entry.
 func (c *commit) addDirectoryTimes() {
 	roles := map[string]pb.ChangeRole{}
-	for change := range c.changes.all() {
-		parent, _ := manifest.SplitPath(change.after.Path)
-		if change.before.Kind == change.after.Kind {
+	for change := range c.changes.All() {
+		parent, _ := manifest.SplitPath(change.After.Path)
+		if change.Before.Kind == change.After.Kind {
 			continue
 		}
-		if c.times.getRole(change.after) != roleRegenerable {
-			roles[parent] = roleNone
+		if c.times.getRole(change.After) != changeset.RoleRegenerable {
+			roles[parent] = changeset.RoleNone
 		} else if _, ok := roles[parent]; !ok {
-			roles[parent] = roleRegenerable
+			roles[parent] = changeset.RoleRegenerable
 		}
 	}
 	for path, role := range roles {
-		if _, isChanged := c.changes.find(path); !isChanged && c.capture.Tree.Get(path).Kind == manifest.Directory {
+		if _, isChanged := c.changes.Find(path); !isChanged && c.capture.Tree.Get(path).Kind == manifest.Directory {
 			c.addTimeWrite(c.capture.Tree.Get(path), role)
 		}
 	}
@@ -247,12 +240,12 @@ func (c *commit) addDirectoryTimes() {
 // addOmittedDeletions repeats the deletions that storage omitted from an earlier commit, once their directory is removed.
 func (c *commit) addOmittedDeletions() {
 	isRemoved := map[string]bool{}
-	for change := range c.changes.all() {
+	for change := range c.changes.All() {
 		// Storage may still have a directory where it omitted the mount's change.
-		mayBeDirectory := change.before.Kind == manifest.Directory || c.saved[change.after.Path].diverged
-		isRemoval := mayBeDirectory && change.after.Kind != manifest.Directory
-		if isRemoval && c.times.getRole(change.after) != roleRegenerable && !c.isGitChange(change) {
-			isRemoved[change.after.Path] = true
+		mayBeDirectory := change.Before.Kind == manifest.Directory || c.saved[change.After.Path].diverged
+		isRemoval := mayBeDirectory && change.After.Kind != manifest.Directory
+		if isRemoval && c.times.getRole(change.After) != changeset.RoleRegenerable && !c.isGitChange(change) {
+			isRemoved[change.After.Path] = true
 		}
 	}
 	if len(isRemoved) == 0 {
@@ -264,7 +257,7 @@ func (c *commit) addOmittedDeletions() {
 		}
 		for ancestor := range manifest.Ancestors(path) {
 			if isRemoved[ancestor] {
-				c.times.added = append(c.times.added, write{entry: manifest.Entry{Path: path}, baseGeneration: c.getBaseGeneration(path)})
+				c.times.added = append(c.times.added, upload.Write{Entry: manifest.Entry{Path: path}, BaseGeneration: c.getBaseGeneration(path)})
 				break
 			}
 		}
@@ -293,7 +286,7 @@ func (c *commit) addTimes(p *proposal) (*proposal, error) {
 	extended.savedPaths = func(yield func(*pb.SavedPath) bool) {
 		for saved := range p.savedPaths {
 			path := saved.GetEntry().GetPath()
-			if role := c.times.roles[string(path)]; isOutputRole(role) && !saved.GetDiverged() {
+			if role := c.times.roles[string(path)]; changeset.IsOutputRole(role) && !saved.GetDiverged() {
 				saved.Role, saved.BaseGeneration = role, uint64(c.saved[string(path)].baseGeneration)
 			}
 			if !yield(saved) {
@@ -308,17 +301,16 @@ func (c *commit) addTimes(p *proposal) (*proposal, error) {
 // listSavedTimes returns the saved paths of the files whose time alone is sent. They keep the rest of their state.
 func (c *commit) listSavedTimes() (messages []*pb.SavedPath, err error) {
 	for _, w := range c.times.added {
-		if !w.isTimeOnly || w.entry.Kind == manifest.Directory {
+		if !w.IsTimeOnly || w.Entry.Kind == manifest.Directory {
 			continue
 		}
-		saved := c.saved[w.entry.Path]
-		message := &pb.SavedPath{Entry: w.entry.ToProto(), BaseGeneration: uint64(saved.baseGeneration), Diverged: saved.diverged, IsTimeOnly: true, Role: w.role}
-		message.CommitGeneration = saved.commitGeneration
-		if message.ChangeSetId, message.ResumedDigest = []byte(saved.changeSetID), []byte(saved.resumedDigest); w.entry.Kind == manifest.File {
-			message.DirectoryId = uint64(c.capture.FindFileOrigin(w.entry.Path).ID)
+		saved := c.saved[w.Entry.Path]
+		message := &pb.SavedPath{Entry: w.Entry.ToProto(), BaseGeneration: uint64(saved.baseGeneration), Diverged: saved.diverged, IsTimeOnly: true, Role: w.Role}
+		if message.ResumedDigest = []byte(saved.resumedDigest); w.Entry.Kind == manifest.File {
+			message.DirectoryId = uint64(c.capture.GetFileID(w.Entry.Path))
 		}
 		if saved.diverged {
-			if message.Content, err = c.store.GetContent(c.mountID, w.entry.Path); err != nil {
+			if message.Content, err = c.store.GetContent(c.mountID, w.Entry.Path); err != nil {
 				return nil, err
 			}
 		}
@@ -328,20 +320,20 @@ func (c *commit) listSavedTimes() (messages []*pb.SavedPath, err error) {
 }
 
 // addTimeWrites merges the plan's writes into writes, which is in path order.
-func (c *commit) addTimeWrites(writes iter.Seq[write]) iter.Seq[write] {
+func (c *commit) addTimeWrites(writes iter.Seq[upload.Write]) iter.Seq[upload.Write] {
 	getNewestWrite := sync.OnceValues(func() (int64, bool) { return c.findNewestWrite(c.capture) })
-	return func(yield func(write) bool) {
+	return func(yield func(upload.Write) bool) {
 		added := c.times.added
 		for w := range writes {
-			for ; len(added) > 0 && added[0].entry.Path <= w.entry.Path; added = added[1:] {
-				if added[0].entry.Path != w.entry.Path && !yield(added[0]) {
+			for ; len(added) > 0 && added[0].Entry.Path <= w.Entry.Path; added = added[1:] {
+				if added[0].Entry.Path != w.Entry.Path && !yield(added[0]) {
 					return
 				}
 			}
-			if w.role = c.times.getRole(w.entry); isSourceRole(w.role) {
+			if w.Role = c.times.getRole(w.Entry); changeset.IsSourceRole(w.Role) {
 				w = c.orderSource(w, getNewestWrite)
-			} else if w.role == roleOutput && c.times.ranksOutputs {
-				w.timeRank = c.times.getRank(w.entry)
+			} else if w.Role == changeset.RoleOutput && c.times.ranksOutputs {
+				w.TimeRank = c.times.getRank(w.Entry)
 			}
 			if !yield(w) {
 				return
@@ -352,28 +344,29 @@ func (c *commit) addTimeWrites(writes iter.Seq[write]) iter.Seq[write] {
 }
 
 // orderSource makes a merged source newer than all that the mount wrote, and keeps bytecode from matching a changed module.
-func (c *commit) orderSource(w write, getNewestWrite func() (int64, bool)) write {
-	own, _ := c.changes.find(w.entry.Path)
-	directory, _ := manifest.SplitPath(w.entry.Path)
-	isMerged := !slices.Equal(w.entry.Chunks, own.after.Chunks)
+func (c *commit) orderSource(w upload.Write, getNewestWrite func() (int64, bool)) upload.Write {
+	own, _ := c.changes.Find(w.Entry.Path)
+	directory, _ := manifest.SplitPath(w.Entry.Path)
+	isMerged := !slices.Equal(w.Entry.Chunks, own.After.Chunks)
 	if isMerged {
 		newestNanos, _ := getNewestWrite()
-		w.entry.ModifiedNanos = manifest.AdvanceTime(w.entry.ModifiedNanos, newestNanos, 0)
+		w.Entry.ModifiedNanos = manifest.AdvanceTime(w.Entry.ModifiedNanos, newestNanos, 0)
 	}
-	w.timeRank = c.times.getRank(w.entry)
-	if w.role == rolePythonSource && own.before.Exists() && c.savedTree.Get(manifest.JoinPath(directory, "__pycache__")).Exists() {
-		w.entry.ModifiedNanos = manifest.AdvanceSecond(w.entry.ModifiedNanos, own.before.ModifiedNanos)
+	w.TimeRank = c.times.getRank(w.Entry)
+	if w.Role == changeset.RolePythonSource && own.Before.Exists() && c.savedTree.Get(manifest.JoinPath(directory, "__pycache__")).Exists() {
+		w.Entry.ModifiedNanos = manifest.AdvanceSecond(w.Entry.ModifiedNanos, own.Before.ModifiedNanos)
 	}
-	if w.role == rolePythonSource && isMerged {
-		w.entry.ModifiedNanos = manifest.AdvanceSecond(w.entry.ModifiedNanos, own.after.ModifiedNanos)
+	if w.Role == changeset.RolePythonSource && isMerged {
+		w.Entry.ModifiedNanos = manifest.AdvanceSecond(w.Entry.ModifiedNanos, own.After.ModifiedNanos)
 	}
 	return w
 }
 
-// commitTimes ends a commit without changes of content. A failed precondition drops its times, and is no conflict.
+// commitTimes ends a commit without changes of content. If that may repeat an applied commit, a failed precondition only drops its times.
 func (c *commit) commitTimes(ctx context.Context) (*pb.CommitResponse, error) {
+	mayBeRepeat := c.mayBeRepeat()
 	response, err := c.attempt(ctx, c.newVerbatimProposal(), c.request.GetReservationId())
-	if apierror.HasCode(err, apierror.Conflict) {
+	if mayBeRepeat && apierror.HasCode(err, apierror.Conflict) {
 		c.skipTouches(c.times.touches, reasonTimePrecondition)
 		savedPaths, err := c.listSavedTimes() // They count as saved, so that no later commit sends them without the precondition.
 		if err == nil {
@@ -392,14 +385,11 @@ func (c *commit) commitTimes(ctx context.Context) (*pb.CommitResponse, error) {
 func applyResult(savedPaths []*pb.SavedPath, result *pb.Result, response *pb.CommitResponse) []*pb.SavedPath {
 	omissions := result.GetOmissions()
 	for _, saved := range savedPaths {
-		isOmitted := saved.GetRole() == roleRegenerable && omissions.GetOmitsRegenerable()
+		isOmitted := saved.GetRole() == changeset.RoleRegenerable && omissions.GetOmitsRegenerable()
 		if isOmitted {
 			response.Skipped = append(response.Skipped, &pb.SkippedPath{Path: saved.GetEntry().GetPath(), Reason: reasonStaleRegenerable})
-		} else if saved.GetRole() == roleOutput && omissions.GetBackdatesOutputs() {
+		} else if saved.GetRole() == changeset.RoleOutput && omissions.GetBackdatesOutputs() {
 			response.Skipped = append(response.Skipped, &pb.SkippedPath{Path: saved.GetEntry().GetPath(), Reason: reasonStaleOutput})
-		}
-		if !saved.GetIsTimeOnly() && !omissions.GetIsComplete() {
-			saved.CommitGeneration = result.GetGeneration().GetGeneration()
 		}
 		switch {
 		case saved.GetIsTimeOnly(), saved.GetDiverged():

@@ -4,59 +4,45 @@
 package writeback
 
 import (
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/cluster/packclient"
-	"github.com/quillfern/snapws/internal/cluster/storageclient"
-	"github.com/quillfern/snapws/internal/executor/fetch"
-	"github.com/quillfern/snapws/internal/executor/mountstore"
-	"github.com/quillfern/snapws/internal/executor/session"
+	"github.com/quillfern/snapws/internal/executor/diskmonitor"
+	"github.com/quillfern/snapws/internal/executor/upload"
 	"github.com/quillfern/snapws/internal/platform/memorylimit"
-)
-
-const (
-	// maxUploadBytes bounds the bytes of concurrent uploads. One upload counts for at most maxPartBytes.
-	maxUploadBytes = 4 * maxPartBytes
 )
 
 // getMaxMergeBytes bounds the file contents that all merges hold in memory.
 func getMaxMergeBytes() int64 { return memorylimit.GetBudget(3, 0, 512<<20) }
 
-// Writer holds what the writebacks of one executor share.
+// Writer holds what the writebacks of one executor share in one cell.
 type Writer struct {
-	storage     *storageclient.Client
-	packs       *packclient.Client
-	fetcher     *fetch.Fetcher
-	session     *session.Session
-	store       *mountstore.Store
-	uploadBytes *semaphore.Weighted
-	mergeBytes  *semaphore.Weighted
+	cell       int
+	cells      Cells
+	storage    Storage
+	packs      Packs
+	session    Session
+	store      Store
+	disk       *diskmonitor.Monitor
+	uploads    *upload.Client
+	mergeBytes *semaphore.Weighted
 	// reservations maps the ID of each reservation that is being renewed, as a string, to it.
 	reservations  sync.Map
 	conflictGlobs conflictGlobs
 }
 
 // New returns a Writer.
-func New(storage *storageclient.Client, packs *packclient.Client, fetcher *fetch.Fetcher, session *session.Session, store *mountstore.Store) *Writer {
+func New(storage Storage, packs Packs, fetcher upload.Fetcher, session Session, store Store) *Writer {
 	return &Writer{
-		storage: storage, packs: packs, fetcher: fetcher, session: session, store: store, conflictGlobs: newConflictGlobs(),
-		uploadBytes: semaphore.NewWeighted(maxUploadBytes), mergeBytes: semaphore.NewWeighted(getMaxMergeBytes()),
+		storage: storage, packs: packs, session: session, store: store, disk: &diskmonitor.Monitor{}, conflictGlobs: newConflictGlobs(),
+		uploads: upload.NewClient(storage, packs, fetcher, session), mergeBytes: semaphore.NewWeighted(getMaxMergeBytes()),
 	}
 }
 
-// MarkUnapplied converts the error of a preparatory command, such as a pin or a stage. Whatever became
-// of that command, the request that it prepared was not sent, so its outcome is known.
-func MarkUnapplied(err error) error {
-	if apierror.HasCode(err, apierror.OutcomeUnknown) {
-		cause := strings.Replace(err.Error(), storageclient.UnknownOutcomePrefix, "", 1)
-		return apierror.New(apierror.Unavailable, "storage did not answer in time, and nothing was changed: %s", cause)
-	}
-	return err
-}
+// GetDiskMonitor returns the monitor whose conditions end reservations. They are never set unless the caller runs it.
+func (w *Writer) GetDiskMonitor() *diskmonitor.Monitor { return w.disk }
 
 // isExpiry reports whether storage refused a command only for its age, so that a new one can succeed.
 func isExpiry(err error) bool {

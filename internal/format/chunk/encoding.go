@@ -64,10 +64,15 @@ func Decode(buffer, encoded []byte) ([]byte, error) {
 
 // DecodeVerified decodes one chunk and checks it against its hash in wire form.
 func DecodeVerified(hash, encoded []byte) (Hash, []byte, error) {
+	return DecodeVerifiedInto(nil, hash, encoded)
+}
+
+// DecodeVerifiedInto is DecodeVerified with the buffer of Decode.
+func DecodeVerifiedInto(buffer, hash, encoded []byte) (Hash, []byte, error) {
 	if len(hash) != HashSize {
 		return Hash{}, nil, fmt.Errorf("%w: hash has %d bytes, expected %d", ErrCorrupt, len(hash), HashSize)
 	}
-	data, err := Decode(nil, encoded)
+	data, err := Decode(buffer, encoded)
 	if err == nil {
 		err = Verify(Hash(hash), data)
 	}

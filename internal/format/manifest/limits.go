@@ -5,6 +5,7 @@ import (
 	"regexp"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 )
 
 // The limits of a workspace.
@@ -29,8 +30,6 @@ const (
 	// MaxAcceptedAncestors and MaxAcceptedAncestorBytes are the same bounds for a batch that storage receives.
 	MaxAcceptedAncestors     = 8 * MaxBatchAncestors
 	MaxAcceptedAncestorBytes = 2 * MaxBatchAncestorBytes
-	// MaxBatchesInFlight bounds, since version 2, the distance from a commit's first unstaged batch to the first that may not be sent yet.
-	MaxBatchesInFlight = 4
 	// MaxInlineBytes bounds the encoded inline chunks of one delta. More data goes into packs.
 	MaxInlineBytes = 384 << 10
 )
@@ -52,13 +51,30 @@ func ValidateName(kind, name string) error {
 	return nil
 }
 
+// ValidateNamespace checks a name that is not empty, and that GetNamespace can return.
+func ValidateNamespace(name string) error {
+	if GetNamespace(name) != "" {
+		return apierror.New(apierror.InvalidArgument, "namespace name %.200q has a slash, expected the part of a workspace's name before the first", name)
+	}
+	return ValidateName("namespace", name)
+}
+
 // ValidateTotals checks the size of a whole workspace.
 func ValidateTotals(entryCount, totalBytes int64) error {
-	if entryCount > MaxEntryCount {
-		return apierror.New(apierror.LimitExceeded, "workspace would have %d entries, and the limit is %d", entryCount, MaxEntryCount)
+	if limit := failpoint.Override[int64]("manifest.max-entry-count", MaxEntryCount); entryCount > limit {
+		return apierror.New(apierror.LimitExceeded, "workspace would have %d entries, and the limit is %d", entryCount, limit)
 	}
 	if totalBytes > MaxWorkspaceBytes {
 		return apierror.New(apierror.LimitExceeded, "workspace would have %d bytes, and the limit is %d", totalBytes, int64(MaxWorkspaceBytes))
 	}
 	return nil
+}
+
+// GetMaxBatchesInFlight bounds the distance from a commit's first unstaged batch to the first that may not be sent yet.
+// Another writer's commit can wait for all of them.
+func GetMaxBatchesInFlight(isVersion4 bool) int {
+	if isVersion4 {
+		return 8
+	}
+	return 4
 }

@@ -73,3 +73,20 @@ func Ancestors(path string) iter.Seq[string] {
 		}
 	}
 }
+
+// MemoizeWithinAny returns a function that reports whether predicate holds for a path or for an ancestor other than the root.
+// It tests each ancestor once, so that a call's cost does not grow with the depth. It is not safe for concurrent use.
+func MemoizeWithinAny(predicate func(path string) bool) func(path string) bool {
+	results := map[string]bool{"": false}
+	var isWithinAny func(path string) bool
+	isWithinAny = func(path string) bool {
+		parent, _ := SplitPath(path)
+		isParentWithin, isKnown := results[parent]
+		if !isKnown {
+			isParentWithin = isWithinAny(parent)
+			results[parent] = isParentWithin
+		}
+		return isParentWithin || path != "" && predicate(path)
+	}
+	return isWithinAny
+}

@@ -1,6 +1,8 @@
 package loopdevice
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,18 +13,31 @@ import (
 // loopChangeFD is LOOP_CHANGE_FD.
 const loopChangeFD = 0x4c06
 
-// OpenAllAttached opens the devices that are attached to file, whose name is the one that it has in its directory.
-func OpenAllAttached(file *os.File) (devices []*os.File) {
-	paths, _ := filepath.Glob("/sys/block/loop*/loop/backing_file") // The pattern is valid.
-	for _, path := range paths {
-		// The name spares other programs' devices from being opened. A device may be freed meanwhile.
-		if backingPath, _ := os.ReadFile(path); strings.Contains(string(backingPath), filepath.Base(file.Name())) {
-			if device := OpenAttached(filepath.Base(filepath.Dir(filepath.Dir(path))), file); device != nil {
-				devices = append(devices, device)
-			}
+// ReadBackingName returns the base name of the file that the named device, such as "loop3", is attached to.
+func ReadBackingName(name string) (string, error) {
+	path, err := os.ReadFile("/sys/block/" + name + "/loop/backing_file")
+	return filepath.Base(strings.TrimSuffix(strings.TrimSuffix(string(path), "\n"), " (deleted)")), err
+}
+
+// ListAttached maps the base name of each file that has loop devices to the names of those.
+func ListAttached() (map[string][]string, error) {
+	partitions, err := os.ReadFile("/proc/partitions") // Unlike /sys/block, it omits the free devices, of which there can be thousands.
+	if err != nil {
+		return nil, err
+	}
+	attached := map[string][]string{}
+	for name := range strings.FieldsSeq(string(partitions)) {
+		if !strings.HasPrefix(name, "loop") {
+			continue
+		}
+		// After ENODEV the device was freed during the read. A file whose path is too long is not a virtual one.
+		if backingName, err := ReadBackingName(name); err == nil {
+			attached[backingName] = append(attached[backingName], name)
+		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ENODEV) && !errors.Is(err, unix.ENAMETOOLONG) {
+			return nil, err
 		}
 	}
-	return devices
+	return attached, nil
 }
 
 // ReplaceFile makes a read-only device read the page cache of file, which has the size and content of its present one.

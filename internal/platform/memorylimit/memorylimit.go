@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"golang.org/x/sys/unix"
 )
 
 // runtimeShare leaves the rest of the cgroup's limit to socket buffers, dirty pages, mounts and the device server.
@@ -24,4 +25,11 @@ func Apply() {
 // GetBudget returns the size of a pool of buffers: the limit divided by divisor, but at least minBytes and at most maxBytes.
 func GetBudget(divisor, minBytes, maxBytes int64) int64 {
 	return min(max(debug.SetMemoryLimit(-1)/divisor, minBytes), maxBytes)
+}
+
+// GetCacheBudget is GetBudget for memory that stays in use, so it also divides the machine's memory.
+func GetCacheBudget(divisor, minBytes, maxBytes int64) int64 {
+	var machine unix.Sysinfo_t
+	_ = unix.Sysinfo(&machine) // It fails only for an invalid address.
+	return GetBudget(divisor, minBytes, min(max(int64(machine.Totalram)*int64(machine.Unit)/divisor, minBytes), maxBytes))
 }

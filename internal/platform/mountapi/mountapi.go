@@ -14,6 +14,11 @@ const SafeAttributes = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV | unix.MOU
 
 // CreateMount returns a detached mount of a new file system. Each option is "key" or "key=value".
 func CreateMount(fileSystem string, options []string, attributes int) (int, error) {
+	return CreateMountWithDescriptors(fileSystem, options, "", nil, attributes)
+}
+
+// CreateMountWithDescriptors is CreateMount, but then sets the option descriptorKey to each of descriptors.
+func CreateMountWithDescriptors(fileSystem string, options []string, descriptorKey string, descriptors []int, attributes int) (int, error) {
 	context, err := unix.Fsopen(fileSystem, unix.FSOPEN_CLOEXEC)
 	if err != nil {
 		return -1, fmt.Errorf("open file system type %s: %w", fileSystem, err)
@@ -27,6 +32,11 @@ func CreateMount(fileSystem string, options []string, attributes int) (int, erro
 		}
 		if err != nil {
 			return -1, fmt.Errorf("set %s option %q: %w%s", fileSystem, option, err, readKernelMessages(context))
+		}
+	}
+	for _, descriptor := range descriptors {
+		if err := unix.FsconfigSetFd(context, descriptorKey, descriptor); err != nil {
+			return -1, fmt.Errorf("set %s option %q to a descriptor: %w%s", fileSystem, descriptorKey, err, readKernelMessages(context))
 		}
 	}
 	if err := unix.FsconfigCreate(context); err != nil {

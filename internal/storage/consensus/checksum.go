@@ -65,7 +65,6 @@ func newStateChecker() *stateChecker {
 }
 
 // ProposeStateCheck makes all members compare the next range of their states, and fails as Propose does.
-// A build that supports only format version 1 stops at the entry.
 func (n *Node) ProposeStateCheck(ctx context.Context) error {
 	_, err := n.submit(&proposal{ctx: ctx, entry: replica.NewCheckEntry(*n.checker.nextKey.Load())})
 	return err

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/storage/consensus/store"
+	"github.com/quillfern/snapws/test/integration"
 )
 
 func encodeEntryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'e'}, index) }
@@ -36,6 +37,7 @@ func editFiles(pattern string, edit func(path string) error) func(*testing.T, st
 }
 
 func TestNodeWithDamagedRaftDataCatchesUp(t *testing.T) {
+	integration.RequireTag(t)
 	t.Parallel()
 	garbage := []byte("\xff\xff\xff garbage")
 	damages := map[string]func(t *testing.T, directory string, lastIndex uint64){

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/test/integration"
 )
 
 func isLogSync(operation errorfs.Op) bool {
@@ -76,6 +77,7 @@ func TestDiskFailureStopsTheNode(t *testing.T) {
 }
 
 func TestNodeWaitsForDiskSpace(t *testing.T) {
+	integration.RequireTag(t)
 	for _, suffix := range []string{".log", ".sst"} {
 		t.Run(suffix, func(t *testing.T) {
 			t.Parallel()

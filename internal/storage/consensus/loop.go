@@ -51,6 +51,10 @@ func (n *Node) runLoop(ctx context.Context, shutdown <-chan struct{}) error {
 			n.runQueuedEvents() // a timeout must not fire ahead of the messages that prevent it
 			n.core.Tick()
 			n.downIDs.Store(new(n.core.ListDownMembers()))
+			if ids := n.core.ListAwaitedMembers(); !slices.Equal(ids, n.ListAwaitedMembers()) {
+				n.awaitedIDs.Store(&ids)
+				recordAwaitedMembers(n.known.Load().GetConfiguration().GetMembership(), ids)
+			}
 			n.reads = slices.DeleteFunc(n.reads, func(r *read) bool { return r.ctx.Err() != nil })
 		}
 	}
@@ -63,6 +67,9 @@ func (n *Node) ListDownMembers() []uint64 {
 	}
 	return nil
 }
+
+// ListAwaitedMembers is that of the core, as of the last tick. The caller must not modify the result.
+func (n *Node) ListAwaitedMembers() []uint64 { return *n.awaitedIDs.Load() }
 
 func (n *Node) runQueuedEvents() {
 	for range len(n.events) {

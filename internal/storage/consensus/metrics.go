@@ -1,10 +1,13 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quillfern/snapws/internal/platform/metrics"
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
+	"github.com/quillfern/snapws/proto/pb"
 )
 
 var (
@@ -28,7 +31,17 @@ var (
 	stateChecks = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "state_checks_total", Help: "Comparisons of a range of the state, by result: equal, different, no_majority or unanswered.",
 	}, []string{"result"})
+	isAwaited = metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{
+		Name: metricPrefix + "is_awaited", Help: "1 while there is no leader, and a restarted node cannot start without this member.",
+	}, []string{"member"})
 )
+
+// createStateCheckSeries serves each result from 0, so that an alert on its increase sees the first one.
+func createStateCheckSeries() {
+	for _, result := range []string{"equal", "different", "no_majority", "unanswered"} {
+		stateChecks.WithLabelValues(result)
+	}
+}
 
 const metricPrefix = "snapws_consensus_"
 
@@ -42,6 +55,15 @@ func newGauge(name, help string) prometheus.Gauge {
 
 func newCounter(name, help string) prometheus.Counter {
 	return metrics.Factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+}
+
+func recordAwaitedMembers(membership *pb.Membership, awaitedIDs []uint64) {
+	isAwaited.Reset()
+	for _, member := range membership.GetMembers() {
+		if gauge := isAwaited.WithLabelValues(member.GetName()); slices.Contains(awaitedIDs, member.GetId()) {
+			gauge.Set(1)
+		}
+	}
 }
 
 func recordStatus(status replica.Status) {

@@ -81,14 +81,16 @@ type Config struct {
 	// to contact. It is ignored once the node is initialized.
 	InitialMembership *pb.Membership
 	StateMachine      StateMachine
-	// HasPacks is that of replica.Options.
-	HasPacks bool
+	// HasPacks and MaxStaleDisks are those of replica.Options.
+	HasPacks      bool
+	MaxStaleDisks *uint32
 	// NormalizeValue, if not nil, returns the part of a row's value that state checks compare.
 	NormalizeValue func(key, value []byte) []byte
+	// IsShortLived is that of store.Options.
+	IsShortLived func(key []byte) bool
 	// Client reaches peers at "https://" + address over HTTP/1.1. Its Timeout is not used.
 	Client *http.Client
-	// CacheBytes bounds the state's block cache together with its two memtables of 64 MiB. The default is 224 MiB:
-	// the garbage collector doubles it, and the page cache serves a miss (journal/scale.md).
+	// CacheBytes bounds the state's block cache together with its two memtables of 64 MiB. The default is 224 MiB.
 	CacheBytes int64
 	// CheckpointBytes is the mean amount of log between flushes of the state. The default is 32 MiB.
 	CheckpointBytes int
@@ -154,6 +156,7 @@ type Node struct {
 	status          atomic.Pointer[statusVersion]
 	known           atomic.Pointer[pb.KnownConfiguration]
 	downIDs         atomic.Pointer[[]uint64]
+	awaitedIDs      atomic.Pointer[[]uint64]
 	hasOwnerFile    atomic.Bool
 	loadedLastIndex uint64
 }
@@ -172,6 +175,7 @@ type statusVersion struct {
 
 // Open loads a node's log and state, and waits for disk space until ctx ends. The caller must then call Run, which closes them.
 func Open(ctx context.Context, config Config) (*Node, error) {
+	createStateCheckSeries()
 	n, err := loadNode(ctx, config)
 	if errors.Is(err, store.ErrCorrupt) {
 		slog.Error("cannot load the Raft databases", "error", err)
@@ -242,10 +246,10 @@ func loadNode(ctx context.Context, config Config) (_ *Node, err error) {
 	if known, err = n.applyOverride(ctx, known, applied); err != nil {
 		return nil, fmt.Errorf("apply the override: %w", err)
 	}
-	n.core, err = replica.New(replica.Options{
+	n.core, err = n.newCore(replica.Options{
 		ID: config.NodeID, BootID: n.bootID, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger: slog.With("node_id", config.NodeID), Disk: n.store, Log: logState, Applied: applied, Known: known, HasPacks: config.HasPacks,
-		IsElectionPaused: config.isElectionPaused,
+		IsElectionPaused: config.isElectionPaused, MaxStaleDisks: config.MaxStaleDisks,
 		Limits: replica.Limits{
 			MessageBytes: 1 << 20, InflightBytes: 2 << 20, ApplyBytes: 16 << 20, CacheBytes: min(config.CheckpointBytes, 16<<20), UnsyncedBytes: 128 << 20,
 		},
@@ -255,6 +259,8 @@ func loadNode(ctx context.Context, config Config) (_ *Node, err error) {
 	}
 	n.transport, n.loadedLastIndex = newTransport(n, clusterID), logState.GetLast().GetIndex()
 	n.known.Store(known)
+	n.awaitedIDs.Store(new([]uint64))
+	recordAwaitedMembers(known.GetConfiguration().GetMembership(), nil)
 	n.publishStatus(replica.Status{})
 	n.publishApplied(applied)
 	return n, nil
@@ -266,7 +272,9 @@ func (n *Node) openStore(ctx context.Context) (*store.Store, error) {
 	opened := make(chan error, 1)
 	go func() {
 		var err error
-		databases, err = store.Open(store.Options{FS: n.space, Directory: n.config.DataDirectory, CacheBytes: n.config.CacheBytes, OnFailure: n.stop})
+		databases, err = store.Open(store.Options{
+			FS: n.space, Directory: n.config.DataDirectory, CacheBytes: n.config.CacheBytes, IsShortLived: n.config.IsShortLived, OnFailure: n.stop,
+		})
 		opened <- err
 	}()
 	for ctx.Err() == nil || !n.space.IsWaiting() {
@@ -454,6 +462,16 @@ func (n *Node) checkServing() error {
 // HandOverLeadership makes a leader start a transfer to a running voter that is not in excludedIDs, if there is one.
 func (n *Node) HandOverLeadership(ctx context.Context, excludedIDs ...uint64) {
 	n.post(ctx, func() { n.core.HandOverLeadership(excludedIDs...) })
+}
+
+// GiveUpLeadership is HandOverLeadership, after which the node resigns if the transfer is slow.
+func (n *Node) GiveUpLeadership(ctx context.Context, excludedIDs ...uint64) {
+	n.post(ctx, func() { n.core.GiveUpLeadership(excludedIDs...) })
+}
+
+// EnableDemotion makes this node, while it leads, demote a voter that is unresponsive for timeout. Every member must support format version 4.
+func (n *Node) EnableDemotion(ctx context.Context, timeout time.Duration) {
+	n.post(ctx, func() { n.core.EnableDemotion(uint64(max(timeout, 0) / replica.TickInterval)) })
 }
 
 // read is a ReadIndex call that waits for the leader's confirmation.

@@ -98,6 +98,8 @@ func (n *Node) applyBatch(candidates []*raftpb.Entry) (applied *pb.AppliedState,
 	defer batch.Close()
 	applied = n.applied.Load().AppliedState
 	var results []replica.Result
+	stopPrefetch := replica.StartPrefetch(n.config.StateMachine, n.store.State(), candidates)
+	defer stopPrefetch()
 	for len(entries) < len(candidates) && batch.Len() < maxApplyBatchBytes {
 		entries = candidates[:len(entries)+1]
 		next, entryResults, err := replica.ApplyEntries(n.config.StateMachine, batch, applied, entries[len(entries)-1:])
@@ -106,6 +108,7 @@ func (n *Node) applyBatch(candidates []*raftpb.Entry) (applied *pb.AppliedState,
 		}
 		applied, results = next, append(results, entryResults...)
 	}
+	stopPrefetch()
 	if err := n.store.CommitState(batch, applied); err != nil {
 		return nil, nil, fmt.Errorf("write the state: %w", err)
 	}

@@ -70,9 +70,14 @@ func (n *Node) RemoveMember(ctx context.Context, id uint64) error {
 	return n.changeMembership(ctx, pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_REMOVE, &pb.Member{Id: id})
 }
 
-func (n *Node) changeMembership(ctx context.Context, kind pb.MembershipChangeKind, member *pb.Member) error {
-	_, err := n.submit(&proposal{ctx: ctx, change: &pb.MembershipChange{Kind: kind, Member: member}})
+// ProposeChange makes a change that the methods above cannot express. The caller has checked that every member supports it.
+func (n *Node) ProposeChange(ctx context.Context, change *pb.MembershipChange) error {
+	_, err := n.submit(&proposal{ctx: ctx, change: change})
 	return err
+}
+
+func (n *Node) changeMembership(ctx context.Context, kind pb.MembershipChangeKind, member *pb.Member) error {
+	return n.ProposeChange(ctx, &pb.MembershipChange{Kind: kind, Member: member})
 }
 
 func (n *Node) submit(p *proposal) (any, error) {

@@ -19,10 +19,11 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -53,8 +54,10 @@ const (
 	commandsPerSecond    = 100
 
 	maxDueWorkspaces = 4096
-	// maxForcedPasses bounds the concurrent passes of all Collect calls, and so their memory.
+	// maxForcedPasses bounds the concurrent passes of all Collect calls, and so their memory. Run has one more.
 	maxForcedPasses = 3
+	// smallPassFactor passes over small workspaces count as one, because they mostly wait for the log.
+	smallPassFactor = 8
 	// maxForcedAttempts bounds how often Collect repeats a pass that lost to another node's or met a fault.
 	maxForcedAttempts = 8
 )
@@ -100,21 +103,22 @@ type Collector struct {
 	chunks  ChunkClient
 	indexes IndexLoader
 
-	// reserveSlot admits one compaction to the nodes' reserves.
-	forcedSlots, reserveSlot *semaphore.Weighted
+	// reserveSlot admits one compaction to the nodes' reserves. copySlots counts the bytes of chunks in memory.
+	forcedSlots, reserveSlot, copySlots *semaphore.Weighted
 	// The rest belongs to Run.
 	limits     limits
-	retryTimes *simplelru.LRU[id.Workspace, time.Time]
+	retryTimes *lru.Cache[id.Workspace, time.Time]
 }
 
 type limits struct{ copiedBytes, commands *rate.Limiter }
 
 // New returns the Collector of the member with nodeID.
 func New(nodeID uint64, replica Replica, chunks ChunkClient, indexes IndexLoader) *Collector {
-	retryTimes, _ := simplelru.NewLRU[id.Workspace, time.Time](maxDueWorkspaces, nil) // It fails only for a size below 1.
+	retryTimes, _ := lru.New[id.Workspace, time.Time](maxDueWorkspaces) // It fails only for a size below 1.
 	return &Collector{
 		nodeID: nodeID, replica: replica, chunks: chunks, indexes: indexes,
-		forcedSlots: semaphore.NewWeighted(maxForcedPasses), reserveSlot: semaphore.NewWeighted(1), retryTimes: retryTimes,
+		forcedSlots: semaphore.NewWeighted(maxForcedPasses * smallPassFactor), reserveSlot: semaphore.NewWeighted(1),
+		copySlots: semaphore.NewWeighted((maxForcedPasses + 1) * maxSliceBytes), retryTimes: retryTimes,
 		limits: limits{rate.NewLimiter(copiedBytesPerSecond, maxSliceBytes), rate.NewLimiter(commandsPerSecond, 1)},
 	}
 }
@@ -129,21 +133,39 @@ func (c *Collector) Run(ctx context.Context) error {
 		}); err != nil {
 			slog.Debug("cannot read the collection queue", "error", err)
 		}
+		var passes sync.WaitGroup
+		slots := semaphore.NewWeighted(smallPassFactor)
 		for _, workspace := range due {
-			if !c.isResponsible(workspace) {
-				continue
-			}
-			start := time.Now()
-			if _, err := c.runPass(ctx, workspace.ID, false); err != nil && ctx.Err() == nil {
-				slog.Warn("collection failed and will be repeated", "workspace_id", workspace.ID, "error", err)
-				c.retryTimes.Add(workspace.ID, time.Now().Add(failureDelay))
-			}
-			if !pause(ctx, min(idleFactor*time.Since(start), maxPause)) {
-				break
+			if slotCount := c.countSlots(workspace, smallPassFactor); c.isResponsible(workspace) && slots.Acquire(ctx, slotCount) == nil {
+				passes.Go(func() {
+					defer slots.Release(slotCount)
+					c.runAutomaticPass(ctx, workspace.ID)
+				})
 			}
 		}
+		passes.Wait()
 	}
 	return nil
+}
+
+// runAutomaticPass includes the pause that follows the pass.
+func (c *Collector) runAutomaticPass(ctx context.Context, workspaceID id.Workspace) {
+	start := time.Now()
+	if _, err := c.runPass(ctx, workspaceID, false); err != nil && ctx.Err() == nil {
+		slog.Warn("collection failed and will be repeated", "workspace_id", workspaceID, "error", err)
+		c.retryTimes.Add(workspaceID, time.Now().Add(failureDelay))
+	}
+	pause(ctx, min(idleFactor*time.Since(start), maxPause))
+}
+
+// countSlots returns how many of totalCount slots a pass over workspace takes.
+func (c *Collector) countSlots(workspace state.DueWorkspace, totalCount int64) int64 {
+	if reserve, ok := c.indexes.(ReserveUploader); ok && reserve.HasFullMember() {
+		return totalCount // Concurrent passes would each use a part of the space that one of them needs.
+	} else if workspace.IsSmall {
+		return 1
+	}
+	return smallPassFactor
 }
 
 // pause returns false if ctx ends first.
@@ -162,7 +184,7 @@ func (c *Collector) isResponsible(workspace state.DueWorkspace) bool {
 	return rank >= 0 && workspace.Waited >= time.Duration(rank)*takeoverDelay && !time.Now().Before(retryTime)
 }
 
-// Collect runs a full pass now, without rate limits, over the named workspace or for "" over all.
+// Collect runs a full pass now, without rate limits, over the named workspace or for "" over all that have changed or have something due.
 // It returns the compressed bytes that left the catalog and the inline table, net of those that it wrote.
 func (c *Collector) Collect(ctx context.Context, name string) (freedBytes int64, err error) {
 	// The Tick releases expired leases and purges deleted workspaces.
@@ -173,7 +195,7 @@ func (c *Collector) Collect(ctx context.Context, name string) (freedBytes int64,
 	if err := c.replica.WaitApplied(ctx, result.GetIndex()); err != nil {
 		return 0, err
 	}
-	workspaces, err := c.listWorkspaces(name)
+	workspaces, err := c.listWorkspaces(ctx, name)
 	if err != nil {
 		return 0, err
 	}
@@ -181,17 +203,14 @@ func (c *Collector) Collect(ctx context.Context, name string) (freedBytes int64,
 	// One workspace's failure does not stop the others.
 	var group errgroup.Group
 	for _, workspace := range workspaces {
-		slotCount := int64(1)
-		if reserve, ok := c.indexes.(ReserveUploader); ok && reserve.HasFullMember() {
-			slotCount = maxForcedPasses // Concurrent passes would each use a part of the space that one of them needs.
-		}
+		slotCount := c.countSlots(workspace, maxForcedPasses*smallPassFactor)
 		if err = c.forcedSlots.Acquire(ctx, slotCount); err != nil {
 			break
 		}
 		group.Go(func() error {
 			defer c.forcedSlots.Release(slotCount)
-			if err := c.forcePass(ctx, id.Workspace(workspace.GetId()), &freed); err != nil {
-				return fmt.Errorf("collect workspace %q: %w", workspace.GetName(), err)
+			if err := c.forcePass(ctx, workspace.ID, &freed); err != nil {
+				return fmt.Errorf("collect workspace %q: %w", workspace.Name, err)
 			}
 			return nil
 		})
@@ -202,23 +221,17 @@ func (c *Collector) Collect(ctx context.Context, name string) (freedBytes int64,
 	return max(freed.Load(), 0), err
 }
 
-func (c *Collector) listWorkspaces(name string) (workspaces []*pb.WorkspaceInfo, err error) {
-	err = c.replica.ReadState(func(view *state.View) error {
-		if name != "" {
-			workspace, err := view.GetWorkspace(&pb.GetWorkspaceRequest{Workspace: name})
-			workspaces = append(workspaces, workspace)
+func (c *Collector) listWorkspaces(ctx context.Context, name string) (workspaces []state.DueWorkspace, err error) {
+	err = c.replica.ReadState(func(view *state.View) (err error) {
+		if name == "" {
+			workspaces, err = view.ListCollectableWorkspaces(ctx)
 			return err
 		}
-		for request := (&pb.ListWorkspacesRequest{}); ; request.After = workspaces[len(workspaces)-1].GetName() {
-			page, err := view.ListWorkspaces(request)
-			if workspaces = append(workspaces, page.GetWorkspaces()...); err != nil {
-				return err
-			} else if !page.GetMore() {
-				hidden, err := view.ListHiddenWorkspaces()
-				workspaces = append(workspaces, hidden...)
-				return err
-			}
+		workspace, err := view.GetWorkspace(&pb.GetWorkspaceRequest{Workspace: name})
+		if err == nil {
+			workspaces = []state.DueWorkspace{{ID: id.Workspace(workspace.GetId()), Name: name}}
 		}
+		return err
 	})
 	return workspaces, err
 }

@@ -232,6 +232,67 @@ func TestRunCompactsWithoutWaitingForTheRetention(t *testing.T) {
 	})
 }
 
+func TestRunPacksInlineChunksByAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChurner(t, state.DefaultRetention, 2, state.MinAgedInlineBytes/4)
+		collectAll(c.Cluster)
+		advance := startCollector(t, c, 0)
+		for range 2 {
+			c.commitEdits(1)
+			advance(2 * state.MaxInlineAge)
+			require.Equal(t, 1, c.CountRecords()["i"], "a pack was written for less than MinAgedInlineBytes")
+			c.commitEdits(7)
+			advance(state.MaxInlineAge - time.Second)
+			require.Equal(t, 8, c.CountRecords()["i"])
+			advance(time.Second)
+			require.Zero(t, c.CountRecords()["i"])
+		}
+		index := c.GetIndex()
+		advance(2 * state.MaxInlineAge)
+		require.Equal(t, index+1, c.GetIndex(), "only the Tick was proposed")
+		require.Equal(t, 17, c.CountRecords()["g"])
+		requireContent(c.Cluster, c.workspaceID.Bytes(), 0, c.texts...)
+	})
+}
+
+func TestCollectVisitsOnlyWorkspacesWithWork(t *testing.T) {
+	t.Parallel()
+	c := statetest.New(t)
+	c.Configure(time.Hour, 24*time.Hour)
+	c.Create("w", "a=1")
+	for index := range 20 {
+		c.Fork("w", 1, fmt.Sprint("fork-", index))
+	}
+	requireVisited := func(expected ...string) {
+		t.Helper()
+		workspaces, err := c.GetView().ListCollectableWorkspaces(t.Context())
+		require.NoError(t, err)
+		var names []string
+		for _, workspace := range workspaces {
+			names = append(names, workspace.Name)
+		}
+		require.ElementsMatch(t, expected, names)
+		index := c.GetIndex()
+		if collectAll(c); len(expected) == 0 {
+			require.Equal(t, index+1, c.GetIndex(), "only the Tick was proposed")
+		}
+	}
+	requireVisited("w")
+	require.Zero(t, c.CountRecords()["C"], "an unchanged fork is in the collection queue")
+	c.Commit("fork-1", statetest.NewDelta("a=2"))
+	c.Commit("fork-2", statetest.NewDelta("-a"))
+	mount := c.Open("fork-2", 1)
+	requireVisited("fork-1", "fork-2")
+	requireVisited()
+	c.Advance(time.Hour)
+	requireVisited("fork-1")
+	requireVisited()
+	c.Close(mount)
+	requireVisited("fork-2")
+	requireVisited()
+	require.Equal(t, 21, c.CountRecords()["g"])
+}
+
 func TestNextNodeTakesOverFromASilentOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newChurner(t, time.Second, 10, 100)

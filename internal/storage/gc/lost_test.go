@@ -57,7 +57,8 @@ func TestPurgeIsPendingWhileAShardOfALostPackStays(t *testing.T) {
 // purgeCommitToFork creates and purges a fork with the upload source sourceID, and returns the error of FinishPurges.
 func purgeCommitToFork(t *testing.T, c *statetest.Cluster, sourceID id.Workspace) error {
 	payload := &pb.Payload{Delta: statetest.NewDelta("secret=3")}
-	c.Accept(statetest.NewCommand(&pb.CreateWorkspace{Name: "fork", WorkspaceId: id.NewWithUploadSource(sourceID).Bytes(), Payload: payload}))
+	source := &pb.CreationSource{WorkspaceId: sourceID.Bytes(), Generation: 1, Name: "w"}
+	c.Accept(statetest.NewCommand(&pb.CreateWorkspace{Name: "fork", WorkspaceId: statetest.NewID(), Payload: payload, Source: source}))
 	plan, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "fork", Delete: true})
 	require.NoError(t, err)
 	require.Len(t, plan.Operation.Copies, 1)

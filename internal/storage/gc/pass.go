@@ -9,7 +9,6 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/packclient"
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/state"
@@ -108,7 +107,7 @@ func (p *pass) run(ctx context.Context, expiry state.Expiry) error {
 	if p.keepsSparsePack && expiry.Finish.IsFull && expiry.Finish.GarbageClock == nil {
 		expiry.Finish.GarbageClock, expiry.IsIdle = &expiry.Finish.SnapshotClock, false
 	}
-	if !expiry.IsIdle {
+	if expiry.Finish.IsSettled = !p.keepsSparsePack && !p.keepsLostShard; !expiry.IsIdle {
 		err = p.submit(ctx, &pb.Command{Operation: &pb.Command_FinishCollection{FinishCollection: expiry.Finish}})
 	}
 	if err == nil && expiry.PurgeIndex != 0 && p.keepsLostShard {
@@ -205,13 +204,6 @@ func (p *pass) compact(ctx context.Context, sources []*source, upload uploadFunc
 // dropUploads lets the next sweep delete the packs of a failed round, which would fill nearly full disks until their receipts expire.
 // Apply spares a pack that has reached the catalog.
 func (p *pass) dropUploads(ctx context.Context, records []*pb.Pack) {
-	var global *pb.GlobalRecord
-	if err := p.replica.ReadState(func(view *state.View) (err error) {
-		global, err = view.GetGlobal()
-		return err
-	}); err != nil || global.GetFormatVersion() < format.StateVersion2 {
-		return
-	}
 	for records := range slices.Chunk(records, commandLength) {
 		drop := &pb.DropUploads{}
 		for _, record := range records {
@@ -229,6 +221,10 @@ func (p *pass) copyChunks(ctx context.Context, refs []chunk.Ref, upload uploadFu
 	if err := p.limits.copiedBytes.WaitN(ctx, size); err != nil {
 		return nil, err
 	}
+	if err := p.copySlots.Acquire(ctx, int64(size)); err != nil {
+		return nil, err
+	}
+	defer p.copySlots.Release(int64(size))
 	buffer, contents := make([]byte, size), make(map[chunk.Hash][]byte, len(refs))
 	for _, ref := range refs {
 		contents[ref.Hash], buffer = buffer[:ref.Size], buffer[ref.Size:]

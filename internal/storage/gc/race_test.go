@@ -16,6 +16,7 @@ import (
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/test/integration"
 )
 
 var (
@@ -247,6 +248,7 @@ func TestFileThatAForkDeletedNeverReturns(t *testing.T) {
 }
 
 func TestForkSurvivesCollectionBetweenItsSteps(t *testing.T) {
+	integration.RequireTag(t)
 	t.Parallel()
 	for index := range 12 {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/packstore/packtest"
@@ -21,9 +20,6 @@ func TestFailedCompactionLeavesNoFiles(t *testing.T) {
 			cluster.Nodes[2].Disk.UsedBytes.Store(99 << 30)
 		},
 		"refused swap": func(t *testing.T, cluster *packtest.Cluster) {
-			raise := &pb.RaiseFormatVersion{Version: format.StateVersion2, PolledMemberIds: []uint64{1, 2, 3}, DigestKey: make([]byte, 32)}
-			_, err := cluster.Submit(t.Context(), &pb.Command{Operation: &pb.Command_RaiseFormatVersion{RaiseFormatVersion: raise}})
-			require.NoError(t, err)
 			cluster.BeforeApply = func(command *pb.Command) error {
 				if command.GetCompactWorkspace() != nil {
 					return errors.New("no quorum")

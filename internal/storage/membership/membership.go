@@ -22,6 +22,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/pack"
 	"github.com/quillfern/snapws/internal/format/redundancy"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -46,6 +47,7 @@ type Group interface {
 	PromoteMember(ctx context.Context, nodeID uint64) error
 	MarkLeaving(ctx context.Context, nodeID uint64) error
 	RemoveMember(ctx context.Context, nodeID uint64) error
+	CancelRemoval(ctx context.Context, nodeID uint64) error
 }
 
 // Packs is this node's pack store.
@@ -101,8 +103,10 @@ func (c *Controller) completeChanges(ctx context.Context) error {
 	defer c.mutex.Unlock()
 	c.isBlockedByZones = false
 	membership, err := c.readMembership(ctx)
-	if err == nil {
-		err = c.checkBackfilled(ctx, membership)
+	if err == nil && !hasStayingMember(membership) {
+		return c.cancelRemovals(ctx, membership)
+	} else if err == nil {
+		err = cmp.Or(failpoint.Inject(ctx, "storage.complete-membership-change"), c.checkBackfilled(ctx, membership))
 	}
 	if err != nil {
 		return err
@@ -129,6 +133,19 @@ func (c *Controller) completeChanges(ctx context.Context) error {
 	}
 	c.isBlockedByZones = len(errs) > 0 && !slices.ContainsFunc(errs, func(err error) bool { return !apierror.HasCode(err, apierror.InvalidArgument) })
 	return errors.Join(errs...)
+}
+
+// cancelRemovals follows an override whose survivors are all leaving. No pack could be stored, and no removal could finish.
+func (c *Controller) cancelRemovals(ctx context.Context, membership *pb.Membership) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	for _, member := range membership.GetMembers() {
+		if err := c.group.CancelRemoval(ctx, member.GetId()); err != nil {
+			return err
+		}
+		slog.Warn("a removal is canceled, because no other member would stay", "member", member.GetName())
+	}
+	return nil
 }
 
 func (c *Controller) readMembership(ctx context.Context) (*pb.Membership, error) {

@@ -72,6 +72,10 @@ func (g *checkedGroup) MarkLeaving(_ context.Context, nodeID uint64) error {
 	return g.setStatus(nodeID, pb.MemberStatus_MEMBER_STATUS_LEAVING)
 }
 
+func (g *checkedGroup) CancelRemoval(_ context.Context, nodeID uint64) error {
+	return g.setStatus(nodeID, pb.MemberStatus_MEMBER_STATUS_VOTER)
+}
+
 func (g *checkedGroup) RemoveMember(_ context.Context, nodeID uint64) error {
 	return g.editAndCheck(func(m *pb.Membership) {
 		m.Members = slices.DeleteFunc(m.Members, func(member *pb.Member) bool { return member.GetId() == nodeID })

@@ -10,7 +10,6 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/packclient"
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/gc"
@@ -34,8 +33,6 @@ func (i uploadInterceptor) Upload(ctx context.Context, refs []chunk.Ref, read pa
 func TestCompactionStoresNoContentAfterItsErasure(t *testing.T) {
 	cluster := packtest.Start(t, 1, packstore.Config{})
 	node, content := cluster.Nodes[0], packtest.GenerateContent(1, 100_000)
-	_, err := cluster.Submit(t.Context(), statetest.NewCommand(&pb.RaiseFormatVersion{Version: format.StateVersion3, PolledMemberIds: []uint64{node.ID}}))
-	require.NoError(t, err)
 	workspace, err := cluster.Publish(content, len(content.Refs), nil)
 	require.NoError(t, err)
 	isErased := false
@@ -54,12 +51,6 @@ func TestCompactionStoresNoContentAfterItsErasure(t *testing.T) {
 
 func TestOnlyAnInventoryFromBeforeAPurgeIsRefused(t *testing.T) {
 	cluster := packtest.Start(t, 3, packstore.Config{})
-	var memberIDs []uint64
-	for _, node := range cluster.Nodes {
-		memberIDs = append(memberIDs, node.ID)
-	}
-	_, err := cluster.Submit(t.Context(), statetest.NewCommand(&pb.RaiseFormatVersion{Version: format.StateVersion3, PolledMemberIds: memberIDs}))
-	require.NoError(t, err)
 	content := packtest.GenerateContent(1, 100_000)
 	purged, err := cluster.Publish(content, len(content.Refs), nil)
 	require.NoError(t, err)

@@ -10,11 +10,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/packclient"
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/packstore/packtest"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
@@ -24,9 +22,6 @@ import (
 func TestErasureDeletesTheUploadsThatNoCommitNamesInTime(t *testing.T) {
 	cluster := packtest.Start(t, 1, packstore.Config{})
 	node := cluster.Nodes[0]
-	raise := &pb.RaiseFormatVersion{Version: format.StateVersion2, PolledMemberIds: []uint64{node.ID}}
-	_, err := cluster.Submit(t.Context(), &pb.Command{Operation: &pb.Command_RaiseFormatVersion{RaiseFormatVersion: raise}})
-	require.NoError(t, err)
 	cluster.AdvanceClock(time.Hour)
 	slow, abandoned := packtest.GenerateContent(1, 1000), packtest.GenerateContent(2, 1000)
 	slowRecords, err := slow.Upload(t.Context(), cluster.Client)
@@ -80,11 +75,8 @@ func TestErasureCoversAReencodingInProgress(t *testing.T) {
 			var reencoding sync.WaitGroup
 			reencoding.Go(func() { _ = cluster.Nodes[1].Store.MaintainCluster(t.Context(), workspace.ID); markStalled() })
 			<-stalled.Done()
-			raise := &pb.RaiseFormatVersion{Version: format.StateVersion2, PolledMemberIds: []uint64{1, 2, 3}}
-			for _, operation := range []proto.Message{raise, &pb.DeleteWorkspace{Workspace: workspace.Name}} {
-				_, err := cluster.Submit(t.Context(), statetest.NewCommand(operation))
-				require.NoError(t, err)
-			}
+			_, deleteErr := cluster.Submit(t.Context(), statetest.NewCommand(&pb.DeleteWorkspace{Workspace: workspace.Name}))
+			require.NoError(t, deleteErr)
 			cluster.AdvanceClock(time.Second)
 			require.Empty(t, cluster.ListPacks())
 

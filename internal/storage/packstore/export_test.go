@@ -2,6 +2,7 @@ package packstore
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -50,4 +51,10 @@ func (s *Store) OccupyExecutorReads() (release func()) {
 	class := s.admission.executorReads
 	_ = class.slots.Acquire(context.Background(), class.limit) // It fails only with its context.
 	return func() { class.slots.Release(class.limit) }
+}
+
+// RunPeriodicPasses runs each pass once, and returns the least time until the next.
+func (s *Store) RunPeriodicPasses(ctx context.Context) (time.Duration, error) {
+	err := errors.Join(s.maintainLocalShards(ctx), s.maintainPlacement(ctx))
+	return s.getPassInterval(), err
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// improvementPeriod bounds how long re-encoding delays the next check for packs that need repair.
+// improvementPeriod bounds how long re-encoding delays a requested check for packs that need repair.
 const improvementPeriod = 5 * time.Second
 
 var errScanStopped = errors.New("scan stopped")
@@ -28,10 +28,14 @@ func (s *Store) maintainPlacement(ctx context.Context) error {
 		// One pack at a time, because a paced upload holds a slot on its receiver for long.
 		ctx, jobs := packclient.WithPacer(ctx, s.pacer.waitForBytes), &jobGroup{store: s}
 		jobs.group.SetLimit(1)
-		var deadline time.Time
+		var startTime time.Time
 		return s.improvePacks(ctx, jobs, func(*pb.Pack) bool { return false }, func() bool {
-			deadline = cmp.Or(deadline, time.Now().Add(improvementPeriod))
-			isOver := time.Now().After(deadline) || s.pacer.waiterCount.Load() > 0
+			startTime = cmp.Or(startTime, time.Now())
+			period := s.getPassInterval() // Each new pass scans the whole catalog.
+			if len(s.placementWakeup) > 0 {
+				period = improvementPeriod
+			}
+			isOver := time.Since(startTime) > period || s.pacer.waiterCount.Load() > 0
 			if isOver {
 				s.placementWakeup.signal()
 			}

@@ -39,8 +39,10 @@ const (
 
 	catalogPageSize = 512
 	minPassInterval = 5 * time.Second
-	minRetryDelay   = 100 * time.Millisecond
-	maxRetryDelay   = 10 * time.Second
+	// passIntervalPerPack keeps the periodic scans of a large catalog near 2% of one core. A failure or a change of members starts a pass at once.
+	passIntervalPerPack = 500 * time.Microsecond
+	minRetryDelay       = 100 * time.Millisecond
+	maxRetryDelay       = 10 * time.Second
 )
 
 // Catalog is a consistent snapshot of the replicated state.
@@ -198,8 +200,16 @@ func (w wakeup) wait(ctx context.Context, timeout time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// repeatPass runs pass while the node is recovered. A large catalog lengthens the interval,
-// so scans take about 2% of one core. A failed pass is repeated with exponential backoff.
+// getPassInterval returns the least time between two passes that no event has caused.
+func (s *Store) getPassInterval() time.Duration {
+	if listed := s.listedLayouts.Load(); listed != nil {
+		return max(minPassInterval, time.Duration(len(*listed))*passIntervalPerPack)
+	}
+	return minPassInterval
+}
+
+// repeatPass runs pass while the node is recovered. A slow pass lengthens the interval by up to a minute.
+// A failed pass is repeated with exponential backoff.
 func (s *Store) repeatPass(ctx context.Context, name string, wakeup wakeup, pass func(context.Context) error) {
 	retryDelay := minRetryDelay
 	for delay := time.Duration(0); wakeup.wait(ctx, delay); {
@@ -212,7 +222,7 @@ func (s *Store) repeatPass(ctx context.Context, name string, wakeup wakeup, pass
 			slog.Warn("pack maintenance is incomplete", "pass", name, "error", err)
 			delay, retryDelay = retryDelay, min(2*retryDelay, maxRetryDelay)
 		} else {
-			delay, retryDelay = min(max(minPassInterval, 50*time.Since(startTime)), time.Minute), minRetryDelay
+			delay, retryDelay = max(s.getPassInterval(), min(50*time.Since(startTime), time.Minute)), minRetryDelay
 		}
 	}
 }

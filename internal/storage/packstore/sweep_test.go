@@ -6,12 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/packstore/packtest"
 	"github.com/quillfern/snapws/internal/storage/state"
-	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -60,8 +58,6 @@ func TestInvalidRecordStopsNoScan(t *testing.T) {
 
 func TestFailedReencodingLeavesNoShards(t *testing.T) {
 	cluster := packtest.Start(t, 3, packstore.Config{})
-	_, err := cluster.Submit(t.Context(), statetest.NewCommand(&pb.RaiseFormatVersion{Version: format.StateVersion2, PolledMemberIds: []uint64{1, 2, 3}}))
-	require.NoError(t, err)
 	cluster.BeforeApply = func(command *pb.Command) error {
 		if command.GetUpdatePack() != nil {
 			return errors.New("no quorum")

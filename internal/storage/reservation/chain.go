@@ -11,9 +11,12 @@ import (
 const (
 	// MaxAppendBytes bounds the data of an Append.
 	MaxAppendBytes = 16 << 10
-	// These bound what one chain's members are sent, and how many of them one failed member can cost an attempt.
+	// These bound a chain's current members: what each is sent, and how many one failure can cost an attempt.
+	// A writer joins as soon as another leaves, so the log never waits for a round trip.
 	maxChainLength = 256
 	maxChainBytes  = 128 << 10
+	// maxChainHistoryBytes ends a chain that is never idle, which bounds its memory.
+	maxChainHistoryBytes = 1 << 20
 )
 
 // Append announces that a writer's merge will only add Data to the end of the file at Path.
@@ -41,7 +44,9 @@ type chain struct {
 }
 
 type member struct {
-	chain *chain
+	chain         *chain
+	reservationID id.Reservation
+	successor     *member
 	// offset is where its own data starts in the chain's.
 	offset int
 	// predecessorProposed is nil for the first member.
@@ -51,13 +56,18 @@ type member struct {
 }
 
 func (c *chain) hasCapacity() bool {
-	return !c.isBroken && c.claimCount < maxChainLength && c.claimedBytes < maxChainBytes
+	return !c.isBroken && c.claimCount < maxChainLength && c.claimedBytes < maxChainBytes && len(c.data) < maxChainHistoryBytes
 }
 
-func (c *chain) addMember(data []byte) *member {
-	added := &member{chain: c, offset: len(c.data), proposed: make(chan struct{})}
+// countClaim adds 1 or -1 claims that append data.
+func (c *chain) countClaim(count int, data []byte) {
+	c.claimCount, c.claimedBytes = c.claimCount+count, c.claimedBytes+count*len(data)
+}
+
+func (c *chain) addMember(reservationID id.Reservation, data []byte) *member {
+	added := &member{chain: c, reservationID: reservationID, offset: len(c.data), proposed: make(chan struct{})}
 	if c.last != nil {
-		added.predecessorProposed = c.last.proposed
+		added.predecessorProposed, c.last.successor = c.last.proposed, added
 	}
 	c.last, c.data = added, append(c.data, data...)
 	return added
@@ -65,6 +75,15 @@ func (c *chain) addMember(data []byte) *member {
 
 func (c *chain) setBaseSize(size int64) {
 	c.measure.Do(func() { c.baseSize = size; close(c.measured) })
+}
+
+func (m *member) hasPredecessor() bool { return m != nil && m.predecessorProposed != nil }
+
+func (m *member) getSuccessor() *member {
+	if m == nil {
+		return nil
+	}
+	return m.successor
 }
 
 func (m *member) markProposed() {

@@ -1,6 +1,7 @@
 package reservation
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -57,5 +58,22 @@ func TestFailedAppenderClosesItsChain(t *testing.T) {
 		queue.Release(second.id)
 		require.NoError(t, <-third.result)
 		requirePending(t, queue, third, 102, "")
+	})
+}
+
+func TestAppenderJoinsAFullChainWhenOneLeaves(t *testing.T) {
+	runWithQueue(t, func(t *testing.T, queue *Queue) {
+		var appenders []writer
+		for range maxChainLength + 2 {
+			appenders = append(appenders, startAppender(t, queue, "a\n"))
+		}
+		first, next, last := appenders[0], appenders[maxChainLength], appenders[maxChainLength+1]
+		require.False(t, next.isAnswered())
+		requirePending(t, queue, first, 100, "")
+		queue.MarkProposed(first.id)
+		queue.Release(first.id)
+		require.True(t, next.isAnswered())
+		require.False(t, last.isAnswered())
+		requirePending(t, queue, next, 102, strings.Repeat("a\n", maxChainLength-1))
 	})
 }

@@ -54,9 +54,10 @@ type ticket struct {
 	granted chan struct{}
 	onGrant func()
 	// A ticket with an Append has a chain once it holds that path, and is a member once it holds all.
-	appended *Append
-	chain    *chain
-	member   *member
+	appended      *Append
+	reservationID id.Reservation
+	chain         *chain
+	member        *member
 }
 
 // lockTable is not safe for concurrent use.
@@ -113,7 +114,7 @@ func (t lockTable) enqueue(added *ticket) {
 func (t *ticket) countGrant() {
 	if t.waitingCount--; t.waitingCount == 0 {
 		if t.chain != nil {
-			t.member = t.chain.addMember(t.appended.Data)
+			t.member = t.chain.addMember(t.reservationID, t.appended.Data)
 		}
 		close(t.granted)
 		t.onGrant()
@@ -137,6 +138,9 @@ func (t lockTable) remove(removed *ticket) {
 func (t lockTable) dequeue(removed *ticket) {
 	if !removed.isQueued {
 		return
+	}
+	if removed.chain != nil {
+		removed.chain.countClaim(-1, removed.appended.Data)
 	}
 	removed.isQueued, removed.chain = false, nil
 	for _, claim := range removed.claims {
@@ -184,7 +188,7 @@ func (t lockTable) grantWaiting(key lockKey) {
 				current.chain = &chain{measured: make(chan struct{})}
 			}
 			next.ticket.chain = current.chain
-			current.chain.claimCount, current.chain.claimedBytes = current.chain.claimCount+1, current.chain.claimedBytes+len(next.ticket.appended.Data)
+			current.chain.countClaim(1, next.ticket.appended.Data)
 		}
 		current.holderCount++
 		next.ticket.countGrant()

@@ -6,10 +6,13 @@
 //
 // A holder that renews its reservation is slow, so the tickets that wait for it are parked, and commits and merges of their other
 // paths pass them. A rerun passes no earlier reservation, which keeps slow holders from starving a parked one.
+// A short merge is not expected to be slow, and loses its reservation instead: see revocation.go.
 package reservation
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,15 +46,19 @@ var (
 )
 
 type reservation struct {
+	id        id.Reservation
 	session   string
 	workspace id.Workspace
-	// ticket is in Queue.locks, and arrival in Queue.arrivals.
+	// ticket is in locks, which is Queue.locks or a slow session's table, and arrival is in Queue.arrivals.
 	ticket, arrival *ticket
+	locks           lockTable
+	// merge is nil unless the kind is a short merge.
+	merge *shortMerge
 	// ended is closed when the reservation leaves the queue.
 	ended       chan struct{}
 	callerCount int
 	// timer and limit are set when the reservation is granted.
-	timer    *time.Timer
+	timer    *deadlineTimer
 	deadline time.Time
 	limit    time.Time
 	// isCommitting suspends the timeout while the holder's commit is in the log.
@@ -70,15 +77,23 @@ type Queue struct {
 	reservations map[id.Reservation]*reservation
 	// released keeps a renewal that was overtaken by its release from queueing again, with nobody to end it.
 	released *simplelru.LRU[id.Reservation, struct{}]
-	// clearedAt is the last time at which another node may have led.
-	clearedAt time.Time
+	revoked  *simplelru.LRU[id.Reservation, *shortMerge]
+	// paces is by session. referencePaces has the sessions that committed last, the newest at the end.
+	paces          *simplelru.LRU[string, *sessionPace]
+	referencePaces []*sessionPace
+	// term is the Raft term of the reservations, or 0 while this node does not lead. renewed is described at BeginTerm.
+	term    uint64
+	renewed chan struct{}
 }
 
 // NewQueue returns an empty queue.
 func NewQueue() *Queue {
 	released, _ := simplelru.NewLRU[id.Reservation, struct{}](maxReservations, nil) // It fails only for a size below 1.
+	revoked, _ := simplelru.NewLRU[id.Reservation, *shortMerge](maxReservations, nil)
+	paces, _ := simplelru.NewLRU[string, *sessionPace](maxSessions, nil)
 	return &Queue{
-		locks: lockTable{}, arrivals: lockTable{}, globs: globTable{}, reservations: map[id.Reservation]*reservation{}, released: released, clearedAt: time.Now(),
+		locks: lockTable{}, arrivals: lockTable{}, globs: globTable{}, reservations: map[id.Reservation]*reservation{},
+		released: released, revoked: revoked, paces: paces,
 	}
 }
 
@@ -94,32 +109,18 @@ func (q *Queue) Reserve(
 			q.mutex.Unlock()
 			return apierror.New(apierror.NotFound, "reservation %s was released", reservationID)
 		}
+		if q.revoked.Contains(reservationID) {
+			q.mutex.Unlock()
+			return nil // Its holder goes on without a lock.
+		}
 		if len(q.reservations) >= maxReservations || q.claimCount >= maxClaims {
 			defer q.mutex.Unlock()
 			return apierror.New(apierror.Busy, "%d writers are queued already, for %d paths and their ancestors", len(q.reservations), q.claimCount)
 		}
-		current = &reservation{session: session, workspace: workspace, ended: make(chan struct{})}
-		q.reservations[reservationID] = current
-		reservationCount.Inc()
-		modes := q.globs.addClaims(workspace, listModes(paths, appended))
-		if kind == pb.ReservationKind_RESERVATION_KIND_RESTORE {
-			modes[stageLockPath] = modeExclusive
-		}
-		current.ticket = q.newTicket(workspace, modes, appended, func() {
-			current.deadline, current.limit = time.Now().Add(Timeout), time.Now().Add(MaxDuration)
-			current.timer = time.AfterFunc(Timeout, func() { q.expire(reservationID, current) })
-		})
-		current.arrival = newTicket(workspace, q.globs.addClaims(workspace, listModes(paths, nil)), nil, func() {})
-		q.globs.add(workspace, reservationID, paths)
-		if q.claimCount += len(current.arrival.claims); kind == pb.ReservationKind_RESERVATION_KIND_RERUN {
-			current.arrival.onGrant = func() { q.locks.enqueue(current.ticket) }
-		} else {
-			q.locks.enqueue(current.ticket)
-		}
-		q.arrivals.enqueue(current.arrival)
+		current = q.addReservation(reservationID, session, workspace, paths, appended, kind)
 	} else if current.timer != nil {
 		current.deadline = time.Now().Add(min(Timeout, time.Until(current.limit)))
-		q.locks.parkWaiters(current.ticket)
+		current.locks.parkWaiters(current.ticket)
 	}
 	current.callerCount++
 	q.mutex.Unlock()
@@ -134,10 +135,49 @@ func (q *Queue) Reserve(
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if err == nil && q.reservations[reservationID] != current && !q.revoked.Contains(reservationID) {
+		// Clear removes one reservation after another, and each removal can grant the next.
+		err = apierror.New(apierror.Busy, "reservation %s ended as it was granted", reservationID)
+	}
 	if current.callerCount--; current.timer == nil && current.callerCount == 0 && q.reservations[reservationID] == current {
 		q.remove(reservationID)
 	}
 	return err
+}
+
+// addReservation queues a new reservation, and may grant it at once. It requires the mutex.
+func (q *Queue) addReservation(
+	reservationID id.Reservation, session string, workspace id.Workspace, paths []string, appended *Append, kind pb.ReservationKind,
+) *reservation {
+	added := &reservation{id: reservationID, session: session, workspace: workspace, locks: q.locks, ended: make(chan struct{})}
+	q.reservations[reservationID] = added
+	reservationCount.Inc()
+	arrivalPaths := paths
+	if kind == pb.ReservationKind_RESERVATION_KIND_SHORT_MERGE {
+		if added.merge = q.newShortMerge(session); added.merge.isPrivate {
+			added.locks, appended, arrivalPaths = added.merge.pace.privateLocks, nil, nil
+		}
+	}
+	modes := q.globs.addClaims(workspace, listModes(paths, appended))
+	if kind == pb.ReservationKind_RESERVATION_KIND_RESTORE {
+		modes[stageLockPath] = modeExclusive
+	}
+	added.ticket = q.newTicket(workspace, modes, appended, func() {
+		added.deadline, added.limit = time.Now().Add(Timeout), time.Now().Add(MaxDuration)
+		if added.timer = startTimer(Timeout, func() { q.expire(reservationID, added) }); added.merge != nil {
+			q.startMerge(added)
+		}
+	})
+	added.ticket.reservationID = reservationID
+	added.arrival = newTicket(workspace, q.globs.addClaims(workspace, listModes(arrivalPaths, nil)), nil, func() {})
+	q.globs.add(workspace, reservationID, paths)
+	if q.claimCount += len(added.ticket.claims); kind == pb.ReservationKind_RESERVATION_KIND_RERUN {
+		added.arrival.onGrant = func() { q.locks.enqueue(added.ticket) }
+	} else {
+		added.locks.enqueue(added.ticket)
+	}
+	q.arrivals.enqueue(added.arrival)
+	return added
 }
 
 // newTicket requires the mutex.
@@ -162,8 +202,7 @@ func (q *Queue) expire(reservationID id.Reservation, expired *reservation) {
 	if q.reservations[reservationID] != expired || expired.isCommitting {
 		return
 	}
-	if remaining := time.Until(expired.deadline); remaining > 0 {
-		expired.timer.Reset(remaining)
+	if expired.timer.postpone(expired.deadline) {
 		return
 	}
 	timeoutCount.Inc()
@@ -174,12 +213,27 @@ func (q *Queue) expire(reservationID id.Reservation, expired *reservation) {
 	}
 	// The executor is probably paused. Each of its queued writers would cost the others one more
 	// timeout, so they leave too, and a live one joins again.
-	for otherID, other := range q.reservations {
-		if other.session == expired.session && other.timer == nil {
-			q.remove(otherID)
+	q.removeQueued(func(other *reservation) bool { return other.session == expired.session })
+	if expired.merge != nil {
+		q.revoke(expired)
+	} else {
+		q.remove(reservationID)
+	}
+}
+
+// removeQueued removes the selected reservations that are not granted. It requires the mutex.
+func (q *Queue) removeQueued(isSelected func(*reservation) bool) {
+	var removed []*reservation
+	for _, other := range q.reservations {
+		if other.timer == nil && isSelected(other) {
+			removed = append(removed, other)
 		}
 	}
-	q.remove(reservationID)
+	// From the last, so that no removal grants another of them.
+	slices.SortFunc(removed, func(a, b *reservation) int { return cmp.Compare(b.ticket.sequence, a.ticket.sequence) })
+	for _, other := range removed {
+		q.remove(other.id)
+	}
 }
 
 // remove requires the mutex.
@@ -193,10 +247,13 @@ func (q *Queue) remove(reservationID id.Reservation) {
 	if removed.timer != nil {
 		removed.timer.Stop()
 	}
+	if removed.merge != nil && removed.merge.timer != nil {
+		removed.merge.timer.Stop()
+	}
 	close(removed.ended)
-	q.claimCount -= len(removed.arrival.claims)
+	q.claimCount -= len(removed.ticket.claims)
 	q.globs.remove(removed.workspace, reservationID)
-	q.locks.remove(removed.ticket)
+	removed.locks.remove(removed.ticket)
 	q.arrivals.remove(removed.arrival)
 }
 
@@ -215,33 +272,18 @@ func (q *Queue) Withdraw(reservationID id.Reservation) {
 	q.remove(reservationID)
 }
 
-// Clear ends all reservations, because this node stopped leading.
-func (q *Queue) Clear() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for reservationID := range q.reservations {
-		q.remove(reservationID)
-	}
-	q.clearedAt = time.Now()
-}
-
-// GetRenewalDeadline returns the time by which each reservation of an earlier leader is renewed here, or would have timed out.
-func (q *Queue) GetRenewalDeadline() time.Time {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.clearedAt.Add(Timeout)
-}
-
 // AdmitCommit waits until a commit to paths cannot invalidate what a holder has read: it has
 // the reservation, or it has acquired its locks, or willConflict reports that apply will refuse it.
-// The caller calls finish once the commit is applied, which ends the reservation.
+// The caller calls finish once the commit is applied, which ends the reservation. After ErrRevoked it records that refusal instead.
 func (q *Queue) AdmitCommit(
 	ctx context.Context, reservationID id.Reservation, workspace id.Workspace, paths []string, willConflict func() bool,
 ) (finish func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, maxCommitWait)
 	defer cancel()
 	q.mutex.Lock()
-	if m := q.findMember(reservationID); m != nil && m.predecessorProposed != nil {
+	merge := q.findShortMerge(reservationID)
+	q.recordCommit(merge)
+	if m := q.findMember(reservationID); m.hasPredecessor() {
 		q.mutex.Unlock()
 		select {
 		case <-m.predecessorProposed:
@@ -249,6 +291,10 @@ func (q *Queue) AdmitCommit(
 			return nil, apierror.New(apierror.Busy, "an earlier writer of a path of this commit has not sent its own")
 		}
 		q.mutex.Lock()
+	}
+	if merge != nil && (merge.isRevoked || merge.isPrivate) {
+		q.mutex.Unlock()
+		return q.admitUnprotected(ctx, reservationID, merge.isPredicted, workspace, paths, willConflict)
 	}
 	if held := q.reservations[reservationID]; held != nil && held.timer != nil {
 		held.isCommitting = true

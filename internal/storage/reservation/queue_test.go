@@ -53,6 +53,9 @@ func runWithQueue(t *testing.T, test func(*testing.T, *Queue)) {
 		require.Empty(t, queue.locks)
 		require.Empty(t, queue.arrivals)
 		require.Zero(t, queue.claimCount)
+		for _, pace := range queue.paces.Values() {
+			require.Empty(t, pace.privateLocks)
+		}
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -65,9 +64,6 @@ func (t *transaction) startFork(
 	progress := &pb.ForkProgress{SourceId: source.Id, Generation: generation.Info.Generation}
 	t.addPin(source, progress.Generation, 1)
 	t.saveWorkspace(source)
-	if !t.isActive(format.StateVersion2) {
-		return progress
-	}
 	if workspace.RootId = source.RootId; len(workspace.RootId) == 0 {
 		workspace.RootId = source.Id
 	}
@@ -78,7 +74,7 @@ func (t *transaction) startFork(
 		return progress // The generation predates the digest key, and copying it computes the sum.
 	}
 	// Since version 3, a layer without rows stays if it stores chunks: after a repair, it has the only copy of an inherited row's chunk.
-	mayHaveRepairedChunks := t.isActive(format.StateVersion3) && len(source.Bases) > 0 && source.StoredBytes > 0
+	mayHaveRepairedChunks := len(source.Bases) > 0 && source.StoredBytes > 0
 	if layers[0].RowCount == 0 && !mayHaveRepairedChunks {
 		if generation.Info.EntryCount > 0 {
 			workspace.CopiedLayers = []*pb.BaseReference{layers[0]} // There is nothing to copy, but a purge of the source must find this fork.
@@ -132,21 +128,11 @@ func (t *transaction) hideWorkspace(workspace *pb.WorkspaceRecord) {
 	t.saveWorkspace(workspace)
 }
 
-// ListHiddenWorkspaces returns the deleted workspaces that remain only as bases.
-func (v *View) ListHiddenWorkspaces() (workspaces []*pb.WorkspaceInfo, err error) {
-	defer catchFailure(&err)
-	for _, value := range v.scan(makeKey(tableWorkspace), nil) {
-		if workspace := decodeRecord[pb.WorkspaceRecord](value); workspace.Status == statusHidden {
-			workspaces = append(workspaces, describeWorkspace(workspace))
-		}
-	}
-	return workspaces, nil
-}
-
 // countInheritedChildren records the inherited children of each directory that changes or earlier batches remove, for checkRemovedDirectories.
 // A base's summaries describe its head and not the pinned generation, so its rows are counted. It reports whether it finished.
 // Collection may prune a count, so it is valid only in this log entry, or while the workspace is being built.
-func (t *transaction) countInheritedChildren(workspace *pb.WorkspaceRecord, changes []*pb.Change, removedDirectories [][]byte) bool {
+func (t *transaction) countInheritedChildren(rows *rowReader, changes []*pb.Change, removedDirectories [][]byte) bool {
+	workspace := rows.workspace
 	if len(workspace.Bases) == 0 {
 		return true
 	}
@@ -156,13 +142,16 @@ func (t *transaction) countInheritedChildren(workspace *pb.WorkspaceRecord, chan
 			paths = append(paths, change.Entry.Path)
 		}
 	}
-	rows := t.openRows(workspace)
-	defer rows.close()
 	budget := workBudget(maxCountedPaths)
+	if rows.inheritedRows == nil {
+		rows.inheritedRows = make(map[string]row, len(paths))
+	}
 	for _, path := range paths {
 		directory := string(path)
+		inherited := rows.findInherited(directory)
+		rows.inheritedRows[directory] = inherited
 		// A base that version 1 damaged can have children below a directory that only the workspace has.
-		if rows.findInherited(directory).getKind() != manifest.Directory && rows.findVersion(directory, newestGeneration).getKind() != manifest.Directory {
+		if inherited.getKind() != manifest.Directory && rows.findVersion(directory, newestGeneration).getKind() != manifest.Directory {
 			continue
 		}
 		summary := t.getSummary(workspace, directory)
@@ -224,6 +213,7 @@ func (t *transaction) setStageParent(workspace *pb.WorkspaceRecord, stage *pb.St
 			batch.ParentGeneration, parent.Name, batch.ParentKeyedDigest)
 	}
 	stage.Parent = t.startFork(workspace, stage, parent, generation)
+	t.recordParents(workspace, &pb.Parent{WorkspaceId: parent.Id, Generation: stage.Parent.Generation, HasUploads: true})
 	return nil
 }
 
@@ -246,6 +236,9 @@ func (e *editor) applyToParent(delta *pb.Delta, entries []manifest.Entry, origin
 			return err
 		}
 		if entry.Exists() || old.Exists() {
+			if len(e.workspace.CopiedLayers) > 0 && e.workspace.MetadataBytes > 0 { // The copied row has the same key, and must not count twice.
+				e.t.deleteRow(e.workspace, appendRowKey(nil, e.workspace.Id, entry.Path, 1, 0))
+			}
 			e.writeRow(old, entry, row{}, false)
 		}
 	}

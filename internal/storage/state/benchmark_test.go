@@ -147,3 +147,23 @@ func BenchmarkLargeApply(b *testing.B) {
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(rowCount), "ns/row")
 	})
 }
+
+// BenchmarkListWorkspaces reports the time for each of 100,000 workspaces.
+func BenchmarkListWorkspaces(b *testing.B) {
+	const workspaceCount = 100_000
+	c := statetest.New(b)
+	for index := range workspaceCount {
+		c.Create(fmt.Sprint("tenant/", index))
+	}
+	require.NoError(b, c.DB.Flush())
+	for b.Loop() {
+		listedCount := 0
+		for page := (&pb.ListWorkspacesResponse{More: true}); page.More; listedCount += len(page.Workspaces) {
+			var err error
+			page, err = c.GetView().ListWorkspaces(&pb.ListWorkspacesRequest{After: page.NextAfter})
+			require.NoError(b, err)
+		}
+		require.Equal(b, workspaceCount, listedCount)
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*workspaceCount), "µs/workspace")
+}

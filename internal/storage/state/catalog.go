@@ -27,7 +27,8 @@ func getDebt(workspace *pb.WorkspaceRecord) *pb.CompactionDebt {
 }
 
 // storeChunks adds the inline chunks and packs of delta to the workspace, which the caller saves.
-func (t *transaction) storeChunks(workspace *pb.WorkspaceRecord, delta *pb.Delta) error {
+func (t *transaction) storeChunks(workspace *pb.WorkspaceRecord, delta *pb.Delta, progress *pb.DeltaProgress) error {
+	previousBytes := workspace.StoredBytes
 	for _, inline := range delta.GetInlineChunks() {
 		t.storeInlineChunk(workspace, inline.Hash, inline.Data)
 	}
@@ -38,6 +39,9 @@ func (t *transaction) storeChunks(workspace *pb.WorkspaceRecord, delta *pb.Delta
 		}
 		getDebt(workspace).PackCount++
 	}
+	if t.isActive(format.StateVersion4) {
+		progress.StoredBytes += workspace.StoredBytes - previousBytes
+	}
 	return nil
 }
 
@@ -45,7 +49,7 @@ func (t *transaction) storeChunks(workspace *pb.WorkspaceRecord, delta *pb.Delta
 func (t *transaction) storeInlineChunk(workspace *pb.WorkspaceRecord, hash, data []byte) {
 	key := makeKey(tableInlineChunk, workspace.Id, hash)
 	value := slices.Concat(encodeNumber(t.global.Index), data)
-	t.addStoredBytes(workspace, int64(len(value)-max(len(t.get(key)), 8)))
+	workspace.StoredBytes += int64(len(value) - max(len(t.get(key)), 8))
 	t.set(key, value)
 	debt := getDebt(workspace)
 	debt.InlineCount++
@@ -73,7 +77,7 @@ func (t *transaction) referencePack(workspace *pb.WorkspaceRecord, record *pb.Pa
 	key := makeKey(tablePackReference, workspace.Id, record.Pack.Id)
 	if t.get(key) == nil {
 		record.ReferenceCount++
-		t.addStoredBytes(workspace, record.Pack.Size)
+		workspace.StoredBytes += record.Pack.Size
 		t.setRecord(makeKey(tablePack, record.Pack.Id), record)
 	}
 	t.set(key, encodeNumber(t.global.Index))
@@ -83,7 +87,7 @@ func (t *transaction) referencePack(workspace *pb.WorkspaceRecord, record *pb.Pa
 func (t *transaction) releasePack(workspace *pb.WorkspaceRecord, packID []byte) {
 	t.delete(makeKey(tablePackReference, workspace.Id, packID))
 	record := t.getPack(packID)
-	t.addStoredBytes(workspace, -record.Pack.Size)
+	workspace.StoredBytes -= record.Pack.Size
 	if record.ReferenceCount--; record.ReferenceCount > 0 {
 		t.setRecord(makeKey(tablePack, packID), record)
 		return
@@ -153,7 +157,7 @@ func (t *transaction) acceptShards(pack *pb.Pack, listed []*pb.Shard) (*pb.Pack,
 		accepted.Shards = append(accepted.Shards, shard)
 	}
 	isDurable := redundancy.IsDurable(t.membership, accepted, func(_ *pb.Shard, member *pb.Member) bool { return !redundancy.IsLeaving(member) }) ||
-		t.isActive(format.StateVersion2) && redundancy.IsDurableAfterRemovals(t.membership, accepted)
+		redundancy.IsDurableAfterRemovals(t.membership, accepted)
 	isExtension := len(listed) > 0 && keptCount == len(listed) && len(accepted.Shards) == len(pack.Shards)
 	if !isExtension && !isDurable {
 		return nil, apierror.New(apierror.UploadExpired, "pack %x has %d valid shard(s), and needs %d on distinct nodes that are not leaving",

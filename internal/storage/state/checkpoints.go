@@ -23,9 +23,6 @@ import (
 const statusCheckpoint = pb.WorkspaceStatus_WORKSPACE_STATUS_CHECKPOINT
 
 func (t *transaction) createCheckpoint(r request, create *pb.CreateCheckpoint) (*pb.Result, error) {
-	if !t.isActive(format.StateVersion2) {
-		return nil, apierror.New(apierror.InvalidArgument, "a checkpoint needs format version %d", format.StateVersion2)
-	}
 	mount, err := t.findOwnMount(r, create.MountId, create.WorkspaceId)
 	if err := cmp.Or(err, validatePayload(create.Payload), checkLimit("the length of public_mount_id", len(create.PublicMountId), maxTextBytes)); err != nil {
 		return nil, err
@@ -48,6 +45,7 @@ func (t *transaction) createCheckpoint(r request, create *pb.CreateCheckpoint) (
 			Id: holder.Id, Generation: mount.Generation, Labels: mount.Labels, MountId: create.PublicMountId, CreatedNs: r.WallTimeNs, ExpiresNs: r.WallTimeNs + ttl,
 		},
 	}
+	holder.Checkpoint.Info.IsProposal = create.IsProposal && t.isActive(format.StateVersion4)
 	if create.RebasedGeneration > mount.Generation && t.getGeneration(t.getWorkspace(mount.WorkspaceId), create.RebasedGeneration) != nil {
 		holder.Checkpoint.RebasedGeneration = create.RebasedGeneration
 	}
@@ -58,7 +56,11 @@ func (t *transaction) createCheckpoint(r request, create *pb.CreateCheckpoint) (
 	t.addCheckpointPins(holder.Checkpoint, 1)
 	t.recordChangeSetCount(create)
 	t.startTimer(timerCheckpoint, holder.Checkpoint.ExpiryClock, holder.Id, nil)
-	return &pb.Result{Checkpoint: t.describeCheckpoint(holder.Checkpoint)}, nil
+	info := t.describeCheckpoint(holder.Checkpoint)
+	if create.IsLimitedByQuota {
+		err = t.checkQuotas(info.Workspace, growth{byteCount: getChargedBytes(holder)})
+	}
+	return &pb.Result{Checkpoint: info}, err
 }
 
 func (t *transaction) addCheckpointPins(checkpoint *pb.CheckpointRecord, delta int64) {
@@ -81,9 +83,13 @@ func (s *store) describeCheckpoint(checkpoint *pb.CheckpointRecord) *pb.Checkpoi
 func (t *transaction) findCheckpoint(checkpointID []byte) (*pb.WorkspaceRecord, error) {
 	holder := t.getWorkspace(checkpointID)
 	if holder.GetStatus() != statusCheckpoint || holder.Checkpoint.ExpiryClock <= t.global.Clock {
-		return nil, apierror.New(apierror.NotFound, "checkpoint %.16x does not exist: it may have expired or been deleted", checkpointID)
+		return nil, newMissingCheckpointError(checkpointID)
 	}
 	return holder, nil
+}
+
+func newMissingCheckpointError(checkpointID []byte) error {
+	return apierror.New(apierror.NotFound, "checkpoint %.16x does not exist: it may have expired or been deleted", checkpointID)
 }
 
 func (t *transaction) deleteCheckpoint(deletion *pb.DeleteCheckpoint) (*pb.Result, error) {
@@ -92,6 +98,9 @@ func (t *transaction) deleteCheckpoint(deletion *pb.DeleteCheckpoint) (*pb.Resul
 		return nil, err
 	}
 	checkpoint := holder.Checkpoint
+	if t.isHiddenByPrefix(checkpoint, deletion.WorkspacePrefix) {
+		return nil, newMissingCheckpointError(deletion.CheckpointId)
+	}
 	if deletion.MountId != "" && deletion.MountId != checkpoint.Info.MountId {
 		return nil, apierror.New(apierror.PermissionDenied, "checkpoint %x was not made from mount %.32s", holder.Id, deletion.MountId)
 	}
@@ -114,12 +123,15 @@ func (t *transaction) removeCheckpoint(holder *pb.WorkspaceRecord) {
 
 // findResumedCheckpoint returns the checkpoint that open names, or nil if it names none.
 func (t *transaction) findResumedCheckpoint(workspace *pb.WorkspaceRecord, open *pb.OpenMount) (*pb.CheckpointRecord, error) {
-	if len(open.CheckpointId) == 0 || !t.isActive(format.StateVersion2) {
+	if len(open.CheckpointId) == 0 {
 		return nil, nil
 	}
 	holder, err := t.findCheckpoint(open.CheckpointId)
 	if err != nil {
 		return nil, err
+	}
+	if t.isHiddenByPrefix(holder.Checkpoint, open.WorkspacePrefix) {
+		return nil, newMissingCheckpointError(open.CheckpointId)
 	}
 	if !bytes.Equal(holder.Checkpoint.WorkspaceId, workspace.Id) {
 		return nil, apierror.New(apierror.NotFound, "workspace %q has no checkpoint %x: that is one of another workspace, named %q",

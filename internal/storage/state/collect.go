@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
@@ -21,8 +22,18 @@ const (
 	maxAbortedStageDebt = 16
 )
 
-// urgentClock is the position in the collection queue of a workspace that has too much debt.
-const urgentClock = math.MinInt64
+// Since version 4, a workspace is also compacted MaxInlineAge after its inline chunks reach MinAgedInlineBytes.
+// Fewer would gain little: their pack takes a catalog record on every node, and a file on a majority.
+const (
+	MaxInlineAge       = time.Hour
+	MinAgedInlineBytes = 32 << 10
+)
+
+// The first positions in the collection queue: of a workspace that has too much debt, and of one with old inline chunks.
+const (
+	urgentClock = math.MinInt64 + iota
+	agedClock
+)
 
 // noteGarbage records that something may be collectable once the retention has passed since clock.
 func (t *transaction) noteGarbage(workspace *pb.WorkspaceRecord, clock int64) {
@@ -40,6 +51,11 @@ func (t *transaction) updateCollectionQueue(workspace *pb.WorkspaceRecord) {
 	} else if debt.GetInlineCount() >= maxInlineCountDebt || debt.GetInlineBytes() >= maxInlineBytesDebt || debt.GetPackCount() >= maxPackCountDebt ||
 		debt.GetAbortedStageCount() >= maxAbortedStageDebt {
 		clock = new(int64(urgentClock))
+	} else if workspace.InlineAge == pb.InlineAge_INLINE_AGE_OLD {
+		clock = new(int64(agedClock))
+	} else if workspace.InlineAge == pb.InlineAge_INLINE_AGE_NONE && debt.GetInlineBytes() >= MinAgedInlineBytes && t.isActive(format.StateVersion4) {
+		workspace.InlineAge = pb.InlineAge_INLINE_AGE_YOUNG
+		t.startTimer(timerInlineAge, t.global.Clock, workspace.Id, nil)
 	}
 	old := workspace.QueuedClock
 	if old != nil && clock != nil && *old == *clock {
@@ -52,6 +68,16 @@ func (t *transaction) updateCollectionQueue(workspace *pb.WorkspaceRecord) {
 	t.touchCollectionQueue(workspace)
 }
 
+// ageInlineChunks handles timerInlineAge. A compaction does not stop that timer, so the chunks may be younger.
+func (t *transaction) ageInlineChunks(workspaceID []byte) {
+	if workspace := t.getWorkspace(workspaceID); workspace.GetInlineAge() == pb.InlineAge_INLINE_AGE_YOUNG {
+		if workspace.InlineAge = pb.InlineAge_INLINE_AGE_NONE; workspace.Debt.GetInlineBytes() >= MinAgedInlineBytes {
+			workspace.InlineAge = pb.InlineAge_INLINE_AGE_OLD
+		}
+		t.saveWorkspace(workspace)
+	}
+}
+
 // touchCollectionQueue restarts the time after which other nodes take over the workspace's collection.
 func (t *transaction) touchCollectionQueue(workspace *pb.WorkspaceRecord) {
 	if workspace.QueuedClock != nil {
@@ -59,7 +85,7 @@ func (t *transaction) touchCollectionQueue(workspace *pb.WorkspaceRecord) {
 	}
 }
 
-// isRoot reports whether the generation is a base, the head, tagged or pinned. A hidden workspace keeps only the first kind.
+// isRoot reports whether the generation is a base, the head, tagged, pinned or a fork's mark. A hidden workspace keeps only the first kind.
 func (s *store) isRoot(workspace *pb.WorkspaceRecord, record *pb.GenerationRecord) bool {
 	generation := record.Info.Generation
 	if isBase := workspace.BasePinCount > 0 && s.get(makeBasePinKey(workspace, generation)) != nil; isBase || workspace.Status == statusHidden {
@@ -67,7 +93,8 @@ func (s *store) isRoot(workspace *pb.WorkspaceRecord, record *pb.GenerationRecor
 	}
 	// A purge may drop what a mount committed before its rebase.
 	return generation == workspace.Head || len(record.Info.Tags) > 0 || s.get(makePinKey(workspace, generation)) != nil ||
-		generation >= workspace.PurgedBefore && (s.isMountPinned(workspace, record.MountId) || s.isMountPinned(workspace, record.OriginId))
+		generation >= workspace.PurgedBefore && (generation == workspace.ForkSource.GetMergedGeneration() ||
+			s.isMountPinned(workspace, record.MountId) || s.isMountPinned(workspace, record.OriginId))
 }
 
 // getSupersededClock returns the clock of the next generation. If version 1 has expired that one, or this one was purged, it is long past the retention.
@@ -90,12 +117,14 @@ func (t *transaction) expireGenerations(expiry *pb.ExpireGenerations) (*pb.Resul
 		record := t.getGeneration(workspace, generation)
 		if record != nil && !t.isRoot(workspace, record) && t.getSupersededClock(workspace, record) <= t.getRetentionStart() {
 			t.delete(makeGenerationKey(workspace, generation))
-			if previous := t.getGeneration(workspace, generation-1); previous != nil && t.isActive(format.StateVersion2) {
+			workspace.MetadataBytes -= record.MetadataBytes
+			if previous := t.getGeneration(workspace, generation-1); previous != nil {
 				previous.SupersededClock = &record.Clock // The retention may be raised.
 				t.saveGeneration(workspace, previous)
 			}
 		}
 	}
+	t.saveMetadataBytes(workspace)
 	return &pb.Result{}, nil
 }
 
@@ -104,13 +133,19 @@ func (t *transaction) pruneRecords(pruning *pb.PruneRecords) (*pb.Result, error)
 	if err := cmp.Or(err, checkLimit("the number of keys", len(pruning.Keys), MaxListLength)); err != nil {
 		return nil, err
 	}
+	isRowDeleted := map[string]bool{} // A read does not see this entry's deletions of rows.
 	for _, shortKey := range pruning.Keys {
 		if len(shortKey) == 0 {
 			return nil, apierror.New(apierror.InvalidArgument, "a key to prune is empty")
 		}
 		key := makeKey(table(shortKey[0]), workspace.Id, shortKey[1:])
 		switch table(shortKey[0]) {
-		case tableRow, tableChangeList, tablePublication, tableChangeSet:
+		case tableRow:
+			if !isRowDeleted[string(shortKey)] {
+				isRowDeleted[string(shortKey)] = true
+				t.deleteRow(workspace, key)
+			}
+		case tableChangeList, tablePublication, tableChangeSet:
 			t.delete(key)
 		case tableSummary:
 			// Writing the resolved summary ends its dependence on a publication record.
@@ -123,6 +158,7 @@ func (t *transaction) pruneRecords(pruning *pb.PruneRecords) (*pb.Result, error)
 			return nil, apierror.New(apierror.InvalidArgument, "table %q cannot be pruned", shortKey[0])
 		}
 	}
+	t.saveMetadataBytes(workspace)
 	return &pb.Result{}, nil
 }
 
@@ -160,7 +196,7 @@ func (t *transaction) compactWorkspace(compaction *pb.CompactWorkspace) (*pb.Res
 	}
 	for _, hash := range compaction.RemovedInlineHashes {
 		if key := makeKey(tableInlineChunk, workspace.Id, hash); isSweepable(key) {
-			t.addStoredBytes(workspace, -int64(len(t.get(key)[8:])))
+			workspace.StoredBytes -= int64(len(t.get(key)[8:]))
 			t.delete(key)
 		}
 	}
@@ -178,7 +214,13 @@ func (t *transaction) finishCollection(finish *pb.FinishCollection) (*pb.Result,
 	debt.InlineCount = max(debt.InlineCount-paid.GetInlineCount(), 0)
 	debt.InlineBytes = max(debt.InlineBytes-paid.GetInlineBytes(), 0)
 	debt.PackCount = max(debt.PackCount-paid.GetPackCount(), 0)
+	if workspace.InlineAge == pb.InlineAge_INLINE_AGE_OLD {
+		workspace.InlineAge = pb.InlineAge_INLINE_AGE_NONE
+	}
 	if finish.IsFull {
+		if workspace.CollectedIndex = 0; finish.IsSettled && t.isActive(format.StateVersion4) {
+			workspace.CollectedIndex = finish.SnapshotIndex
+		}
 		debt.AbortedStageCount = max(debt.AbortedStageCount-paid.GetAbortedStageCount(), 0)
 		workspace.GarbageClock = finish.GarbageClock
 		if workspace.GarbageIndex > finish.SnapshotIndex {

@@ -3,9 +3,14 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -22,11 +27,11 @@ func (t *transaction) acceptUnchanged(commit *pb.Commit) (*pb.Result, error) {
 	if workspace := t.getWorkspace(commit.WorkspaceId); workspace.GetStatus() == statusLive {
 		result.Workspace = describeWorkspace(workspace)
 	}
-	return result, nil
+	return result, t.moveForkMark(commit, nil)
 }
 
 func (t *transaction) commit(r request, commit *pb.Commit) (*pb.Result, error) {
-	if commit.UnchangedGeneration != 0 && t.isActive(format.StateVersion2) {
+	if commit.UnchangedGeneration != 0 {
 		return t.acceptUnchanged(commit)
 	}
 	if err := cmp.Or(
@@ -41,14 +46,21 @@ func (t *transaction) commit(r request, commit *pb.Commit) (*pb.Result, error) {
 		return nil, err
 	}
 	workspace := t.getWorkspace(mount.WorkspaceId)
+	if err := t.checkCopyEpoch(workspace, commit); err != nil {
+		return nil, cmp.Or(t.checkForgottenCommits(workspace, mount, commit), err)
+	}
+	if _, err := t.checkForkMerge(commit); err != nil {
+		return nil, err
+	}
 	if len(commit.Payload.GetStageId()) > 0 {
 		return t.commitStage(r, workspace, mount)
 	}
-	if !t.countInheritedChildren(workspace, commit.Payload.GetDelta().GetChanges(), nil) {
-		return &pb.Result{InProgress: true}, nil
-	}
 	e := t.openEditor(workspace, mount, newProgress())
 	defer e.close()
+	e.rows.inheritedRows = t.prefetcher.getInheritedRows(workspace)
+	if !t.countInheritedChildren(e.rows, commit.Payload.GetDelta().GetChanges(), nil) {
+		return &pb.Result{InProgress: true}, nil
+	}
 	if err := e.readConcurrency(commit); err != nil {
 		return nil, err
 	}
@@ -67,7 +79,7 @@ func (e *editor) applyDirect(delta *pb.Delta) error {
 	if err := e.applyBatch(delta, entries, nil); err != nil || e.hasConflicts() {
 		return err
 	}
-	return e.t.storeChunks(e.workspace, delta)
+	return e.t.storeChunks(e.workspace, delta, e.progress)
 }
 
 // finishCommit judges the commit after its last batch, and publishes it.
@@ -85,22 +97,21 @@ func (e *editor) finishCommit(r request) (*pb.Result, error) {
 	if err := e.t.advanceMount(e.workspace, e.mount, commit, e.getNextGeneration()); err != nil {
 		return nil, err
 	}
-	if err := e.recordChangeSets(commit); err != nil {
+	if err := cmp.Or(e.recordChangeSets(commit), e.t.moveForkMark(commit, e.mount)); err != nil {
 		return nil, err
 	}
+	recordTrackedGlobs(e.workspace, commit)
 	e.recordReplacedDirectories(commit.Preconditions)
-	if !e.progress.HasOptionalChanges && e.t.isActive(format.StateVersion2) {
+	if !e.progress.HasOptionalChanges {
 		// A restore that changes no path still refuses a precondition on the root.
 		recordChange(e.getSummary("").SummaryRecord, e.getNextGeneration(), e.mount)
 	}
 	e.saveBatch()
 	record := &pb.GenerationRecord{
 		Info:    &pb.GenerationInfo{BaseGeneration: e.getMountBase(), Author: commit.Author, Message: commit.Message},
-		MountId: e.mount.Id, StageNumber: e.stageNumber,
+		MountId: e.mount.Id, PublicMountId: e.mount.PublicMountId, StageNumber: e.stageNumber,
 	}
-	if e.t.isActive(format.StateVersion2) {
-		record.Info.Labels = e.mount.Labels
-	}
+	record.Info.Labels, record.Info.Subject = e.mount.Labels, e.t.selectSubject(commit.Subject)
 	if len(e.mount.OriginIds) > 0 {
 		record.OriginId = e.mount.OriginIds[0]
 	}
@@ -113,7 +124,8 @@ func (e *editor) finishCommit(r request) (*pb.Result, error) {
 	e.addOutputMark()
 	result, err := e.t.publishGeneration(r, e.workspace, e.progress.Totals, record)
 	if err == nil {
-		result.Omissions = e.progress.Omissions
+		e.progress.MetadataBytes += record.MetadataBytes
+		result.Omissions, err = e.progress.Omissions, cmp.Or(e.t.checkCommitQuotas(e.workspace, e.progress), e.t.checkMetadataQuotas(e.workspace, e.progress))
 	}
 	return result, err
 }
@@ -121,9 +133,6 @@ func (e *editor) finishCommit(r request) (*pb.Result, error) {
 // advanceMount records that mount commits generation. Preconditions ignore a mount's own commits,
 // which is right only while its executor knows them all, so this refuses a sender that has forgotten one.
 func (t *transaction) advanceMount(workspace *pb.WorkspaceRecord, mount *pb.MountRecord, commit *pb.Commit, generation uint64) error {
-	if !t.isActive(format.StateVersion2) {
-		return nil
-	}
 	if err := t.checkForgottenCommits(workspace, mount, commit); err != nil {
 		return err
 	}
@@ -176,9 +185,21 @@ func (t *transaction) publishGeneration(r request, workspace *pb.WorkspaceRecord
 	info.Generation, info.TimeNs, info.RequestKey = workspace.Head, r.WallTimeNs, r.RequestKey
 	info.Digest, info.EntryCount, info.TotalBytes = totals.Digest, totals.EntryCount, totals.TotalBytes
 	info.KeyedDigest, record.KeyedSum = t.computeKeyedDigest(workspace), getCompleteKeyedSum(workspace)
+	if t.isActive(format.StateVersion4) {
+		// A history gives each number of a workspace to one commit, and every history has its own cluster epoch.
+		hash := chunk.ComputeHash(slices.Concat(workspace.Id, encodeNumber(workspace.Head), encodeNumber(uint64(r.WallTimeNs)), t.global.ClusterEpoch))
+		info.GenerationId = hash[:id.Size]
+	}
 	record.Clock, record.ChangeCount = t.global.Clock, totals.ChangeCount
+	if t.isActive(format.StateVersion4) {
+		record.MetadataBytes = int64(proto.Size(record))
+		workspace.MetadataBytes += record.MetadataBytes
+	}
 	t.saveGeneration(workspace, record)
-	t.noteGarbage(workspace, t.global.Clock)
+	// A new fork that has copied nothing has nothing to collect.
+	if ownsNothing := workspace.Head == 1 && totals.ChangeCount == 0 && workspace.StoredBytes == 0; !ownsNothing || !t.isActive(format.StateVersion4) {
+		t.noteGarbage(workspace, t.global.Clock)
+	}
 	t.saveWorkspace(workspace)
 	return &pb.Result{Workspace: describeWorkspace(workspace), Generation: info}, nil
 }

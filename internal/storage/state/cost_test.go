@@ -70,7 +70,7 @@ func TestCommitCostIsIndependentOfSizeAndAge(t *testing.T) {
 		}
 		require.Equal(t, expected, actual, "%+v", shape)
 	}
-	require.Equal(t, [2]int{8, 11}, expected[0])
+	require.Equal(t, [2]int{9, 11}, expected[0])
 }
 
 func countManifestReads(c *statetest.Cluster, workspaceID []byte, from, to uint64) (entryCount, readCount int) {
@@ -152,5 +152,8 @@ func TestIdleWorkspacesCostNothing(t *testing.T) {
 	require.Empty(t, due)
 	require.LessOrEqual(t, view.GetReadCount(), 2)
 	counts, _ := countAccesses(c, statetest.NewCommand(&pb.Tick{KeepSettings: true}))
-	require.Less(t, counts[0]+counts[1], 20)
+	small := statetest.New(t)
+	small.Create("w")
+	expected, _ := countAccesses(small, statetest.NewCommand(&pb.Tick{KeepSettings: true}))
+	require.Equal(t, expected, counts, "a Tick costs more than with one workspace")
 }

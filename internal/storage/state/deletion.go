@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"strings"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -27,9 +28,7 @@ func (t *transaction) deleteWorkspace(r request, deletion *pb.DeleteWorkspace) (
 // markDeleted deletes a live workspace that has no pins. If it is undeleted, it has no TTL.
 func (t *transaction) markDeleted(r request, workspace *pb.WorkspaceRecord) {
 	workspace.Status, workspace.DeletedClock, workspace.ExpiryClock, workspace.ExpiresNs = statusDeleted, t.global.Clock, 0, 0
-	if t.isActive(format.StateVersion2) {
-		workspace.DeletedNs = r.WallTimeNs
-	}
+	workspace.DeletedNs = r.WallTimeNs
 	t.delete(makeKey(tableName, []byte(workspace.Name)))
 	t.set(makeKey(tableDeletedName, []byte(workspace.Name)), workspace.Id)
 	t.startTimer(timerDeletedWorkspace, t.global.Clock, workspace.Id, nil)
@@ -41,11 +40,8 @@ func isRecoverable(global *pb.GlobalRecord, workspace *pb.WorkspaceRecord) bool 
 }
 
 func (t *transaction) undeleteWorkspace(undeletion *pb.UndeleteWorkspace) (*pb.Result, error) {
-	if !t.isActive(format.StateVersion2) {
-		undeletion = &pb.UndeleteWorkspace{Workspace: undeletion.Workspace}
-	}
 	name, newName := undeletion.Workspace, cmp.Or(undeletion.NewName, undeletion.Workspace)
-	if err := t.checkNameIsFree(newName); err != nil {
+	if err := cmp.Or(t.checkNameIsFree(newName), t.checkCell(name)); err != nil {
 		return nil, err
 	}
 	workspace := t.getWorkspace(t.get(makeKey(tableDeletedName, []byte(name))))
@@ -59,8 +55,9 @@ func (t *transaction) undeleteWorkspace(undeletion *pb.UndeleteWorkspace) (*pb.R
 	t.removeDeletedName(workspace)
 	workspace.Status, workspace.Name, workspace.DeletedNs = statusLive, newName, 0
 	t.set(makeKey(tableName, []byte(newName)), workspace.Id)
+	t.recordNamespace(newName)
 	t.saveWorkspace(workspace)
-	return &pb.Result{Workspace: describeWorkspace(workspace)}, nil
+	return &pb.Result{Workspace: describeWorkspace(workspace)}, t.checkQuotas(newName, growth{isNewWorkspace: true})
 }
 
 func (t *transaction) removeDeletedName(workspace *pb.WorkspaceRecord) {
@@ -71,13 +68,13 @@ func (t *transaction) removeDeletedName(workspace *pb.WorkspaceRecord) {
 
 // ListDeletedWorkspaces returns one page of the workspaces that can be undeleted, by ID.
 // Version 1 recorded no wall time for a deletion, so that is estimated from now and the log clock.
-func (v *View) ListDeletedWorkspaces(afterID []byte, now time.Time) (_ *pb.ListWorkspacesResponse, err error) {
+func (v *View) ListDeletedWorkspaces(prefix string, afterID []byte, now time.Time) (_ *pb.ListWorkspacesResponse, err error) {
 	defer catchFailure(&err)
 	global, response := v.getGlobal(), &pb.ListWorkspacesResponse{}
 	var page pageBudget
 	for _, value := range v.scan(makeKey(tableWorkspace), getSuccessor(afterID)) {
 		workspace := decodeRecord[pb.WorkspaceRecord](value)
-		if !isRecoverable(global, workspace) {
+		if !isRecoverable(global, workspace) || !strings.HasPrefix(workspace.Name, prefix) {
 			continue
 		}
 		info := describeWorkspace(workspace)
@@ -129,7 +126,7 @@ func (t *transaction) purgeWorkspace(workspaceID []byte, budget *workBudget) {
 			t.startTimer(timerPurge, t.global.Clock, workspaceID, nil)
 			return
 		}
-		if t.isActive(format.StateVersion3) && t.getPack(packID).GetReferenceCount() > 1 {
+		if t.getPack(packID).GetReferenceCount() > 1 {
 			t.disableTombstone(workspaceID) // Only this reference shows which other workspaces have its content.
 		}
 		t.releasePack(workspace, packID)
@@ -145,6 +142,11 @@ func (t *transaction) purgeWorkspace(workspaceID []byte, budget *workBudget) {
 	}
 	t.addBasePins(workspace, -1)
 	t.releaseCopiedLayers(workspace)
+	t.recordRemoval(workspace)
 	budget.spend(len(workspaceTables) + len(workspace.Bases))
+	if t.isActive(format.StateVersion4) {
+		t.replaceUsage(t.getWorkspace(workspaceID), nil)
+		t.delete(makeKey(tableLabels, workspaceID))
+	}
 	t.delete(makeKey(tableWorkspace, workspaceID))
 }

@@ -23,7 +23,7 @@ func TestWorkspaceThatVersion1HidIsRecoverable(t *testing.T) {
 	}
 	c.RaiseFormatVersion()
 	now := time.Now()
-	page, err := c.GetView().ListDeletedWorkspaces(nil, now)
+	page, err := c.GetView().ListDeletedWorkspaces("", nil, now)
 	require.NoError(t, err)
 	ages := map[string]time.Duration{}
 	for _, info := range page.Workspaces {

@@ -19,7 +19,7 @@ import (
 //
 //  0. the mount is open, and every base lies between the mount's generation and the head;
 //  1. none of its paths has content newer than its base, and no other mount has changed
-//     anything under a precondition after its base, or replaced a directory above a change;
+//     anything under a precondition after its base, replaced a directory above a change, or created the parent of an addition again;
 //  2. every entry of the result has a directory as its parent;
 //  3. every chunk has an origin that collection cannot remove (see chunkOrigins).
 //
@@ -44,6 +44,8 @@ type editor struct {
 	entries     []manifest.Entry
 	parentKinds map[string]manifest.Kind
 	summaries   map[string]*linkedSummary
+	// checkedParent is the last directory that checkParentCreation looked up.
+	checkedParent string
 	// The buffers of setRow and writeRow.
 	key, value []byte
 	record     pb.RowRecord
@@ -98,8 +100,16 @@ func (e *editor) getParentSummary(path string) *linkedSummary {
 
 // setRow writes the row of path that this commit or stageNumber has in generation.
 func (e *editor) setRow(path string, generation, stageNumber uint64, record *pb.RowRecord) {
+	record.IsCounted = e.t.isActive(format.StateVersion4)
 	e.key, e.value = appendRowKey(e.key[:0], e.workspace.Id, path, generation, stageNumber), appendRecord(e.value[:0], record)
 	abortOnError(e.t.rowWrites.Set(e.key, e.value, nil))
+	if record.IsCounted {
+		e.workspace.MetadataBytes += int64(len(e.key) + len(e.value))
+		e.progress.MetadataBytes += int64(len(e.key) + len(e.value))
+		if record.Entry == nil && !record.IsGuard {
+			e.progress.TombstoneBytes += int64(len(e.key) + len(e.value))
+		}
+	}
 }
 
 // resolveBase checks rule 0. The mount's pin keeps every tombstone that is newer than its generation.
@@ -168,9 +178,6 @@ func (e *editor) applyBatch(delta *pb.Delta, entries []manifest.Entry, stage *pb
 		if err != nil {
 			return err
 		}
-		if entry.Kind == manifest.Directory && !e.t.isActive(format.StateVersion2) {
-			entry.ModifiedNanos = 0
-		}
 		if e.mount != nil && e.applyOptionalChange(change, entry, base) {
 			continue
 		}
@@ -198,7 +205,7 @@ func (e *editor) applyChange(change *pb.Change, entry manifest.Entry, base uint6
 		head, staged = e.rows.findVersionAndStaged(entry.Path, newestGeneration)
 	}
 	old, changedGeneration := head.parseEntry(entry.Path), head.getContentGeneration()
-	if change.Expected != nil && e.mount != nil && e.t.isActive(format.StateVersion2) {
+	if change.Expected != nil && e.mount != nil {
 		expected, err := manifest.FromProto(change.Expected)
 		if err != nil {
 			return row{}, err
@@ -207,17 +214,18 @@ func (e *editor) applyChange(change *pb.Change, entry manifest.Entry, base uint6
 			e.addConflict(entry.Path, changedGeneration)
 		}
 	}
-	if e.t.getRole(change) == pb.ChangeRole_CHANGE_ROLE_RESTORED && changedGeneration <= base && entry.Exists() && entry.HasSameContent(old) {
+	if change.Role == pb.ChangeRole_CHANGE_ROLE_RESTORED && changedGeneration <= base && entry.Exists() && entry.HasSameContent(old) {
 		e.writeTimeRow(old, entry, head, staged)
 		return head, nil
 	}
 
 	isMergedCreation := e.rows.isMergedCreation(entry, head, base)
-	if isMergedCreation && e.t.isActive(format.StateVersion2) {
+	if isMergedCreation {
+		e.checkParentCreation(entry.Path, change.ParentBaseGeneration)
 		e.writeMergedCreation(old, entry, head, staged)
 		return head, nil
 	}
-	if isMergedCreation || changedGeneration <= base && !entry.Exists() && !old.Exists() {
+	if changedGeneration <= base && !entry.Exists() && !old.Exists() {
 		if e.stageNumber != 0 {
 			e.setRow(entry.Path, e.getNextGeneration(), e.stageNumber, &pb.RowRecord{IsGuard: true})
 		}
@@ -229,6 +237,7 @@ func (e *editor) applyChange(change *pb.Change, entry manifest.Entry, base uint6
 	} else if e.hasUnseenCreation(head, base) {
 		e.addConflict(entry.Path, head.getForeignGeneration(e.mount))
 	} else if !old.Exists() {
+		e.checkParentCreation(entry.Path, change.ParentBaseGeneration)
 		if err := e.checkParent(entry.Path); err != nil {
 			return head, err
 		}
@@ -237,7 +246,7 @@ func (e *editor) applyChange(change *pb.Change, entry manifest.Entry, base uint6
 		e.progress.RemovedDirectories = append(e.progress.RemovedDirectories, []byte(entry.Path))
 	}
 	e.resolveOverlap(old, entry, head, staged, false)
-	if e.t.getRole(change) == pb.ChangeRole_CHANGE_ROLE_REGENERABLE && e.t.isActive(format.StateVersion3) {
+	if change.Role == pb.ChangeRole_CHANGE_ROLE_REGENERABLE {
 		e.record.RequiredGeneration = new(max(head.getRequiredGeneration(), e.inheritedRequiredGeneration))
 	}
 	e.writeRow(old, entry, head, false)
@@ -318,7 +327,8 @@ func (e *editor) checkRemovedDirectories(nextPath string) error {
 func (e *editor) writeRow(old, entry manifest.Entry, head row, isMergedCreation bool) {
 	e.record.Writer, e.record.OtherGeneration, e.record.Entry = e.mount.GetWriter(), head.getForeignGeneration(e.mount), nil
 	e.record.IsMergedCreation = isMergedCreation
-	if e.mount != nil && e.t.isActive(format.StateVersion2) {
+	e.setCreation(&e.record, entry, head)
+	if e.mount != nil {
 		e.record.Replaced = compareReplaced(old, entry)
 	}
 	if entry.Exists() {

@@ -17,10 +17,14 @@ func makeEarlyBatchKey(stage *pb.StageRecord, batchIndex uint32) []byte {
 	return append(makeBatchKey(stage, batchIndex), separator...)
 }
 
+func (t *transaction) getBatchWindow() uint32 {
+	return uint32(manifest.GetMaxBatchesInFlight(t.isActive(format.StateVersion4)))
+}
+
 func (t *transaction) isEarlyBatch(stage *pb.StageRecord, batch *pb.StageDelta) bool {
 	hasOnlyChanges := len(batch.Delta.GetChanges()) > 0 && len(batch.Delta.GetPacks())+len(batch.Delta.GetInlineChunks()) == 0
-	isInWindow := batch.BatchIndex > stage.BatchCount && batch.BatchIndex < min(stage.BatchCount+manifest.MaxBatchesInFlight, maxStageBatches)
-	return hasOnlyChanges && isInWindow && len(stage.MountId) > 0 && len(stage.RequestId) == 0 && t.isActive(format.StateVersion2)
+	isInWindow := batch.BatchIndex > stage.BatchCount && batch.BatchIndex < min(stage.BatchCount+t.getBatchWindow(), maxStageBatches)
+	return hasOnlyChanges && isInWindow && len(stage.MountId) > 0 && len(stage.RequestId) == 0
 }
 
 func (t *transaction) storeEarlyBatch(stage *pb.StageRecord, batch *pb.StageDelta) error {
@@ -52,7 +56,7 @@ func (t *transaction) countEarlyBatches(stage *pb.StageRecord) error {
 
 // checkNoEarlyBatch refuses to publish a stage that has a gap.
 func (t *transaction) checkNoEarlyBatch(stage *pb.StageRecord) error {
-	for index := stage.BatchCount + 1; index < stage.BatchCount+manifest.MaxBatchesInFlight; index++ {
+	for index := stage.BatchCount + 1; index < stage.BatchCount+t.getBatchWindow(); index++ {
 		if t.get(makeEarlyBatchKey(stage, index)) != nil {
 			return apierror.New(apierror.InvalidArgument, "stage %x has batch %d and lacks batch %d", stage.Id, index, stage.BatchCount)
 		}

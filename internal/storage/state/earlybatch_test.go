@@ -1,12 +1,13 @@
 package state_test
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -19,7 +20,7 @@ func TestEarlyBatches(t *testing.T) {
 	for name, test := range map[string]struct {
 		batches            []batch
 		batchCount         uint32
-		isVersion1         bool
+		version            format.StateVersion
 		expectedPaths      []string
 		expectedErrorMatch string
 	}{
@@ -27,17 +28,16 @@ func TestEarlyBatches(t *testing.T) {
 			batches: []batch{{0, "a="}, {4, "e="}, {3, "d="}, {4, "e="}, {1, "b="}, {2, "c="}, {3, "d="}}, batchCount: 5,
 			expectedPaths: []string{"a", "b", "c", "d", "e"},
 		},
-		"unsorted":          {batches: []batch{{0, "a="}, {2, "b="}, {1, "c="}}, expectedErrorMatch: `"b" follows "c"`},
-		"beyond the window": {batches: []batch{{0, "a="}, {1 + manifest.MaxBatchesInFlight, "b="}}, expectedErrorMatch: "cannot take batch"},
-		"with a chunk":      {batches: []batch{{0, "a="}, {2, "b=content"}}, expectedErrorMatch: "cannot take batch"},
-		"version 1":         {batches: []batch{{0, "a="}, {2, "b="}}, isVersion1: true, expectedErrorMatch: "cannot take batch"},
-		"gap":               {batches: []batch{{0, "a="}, {2, "c="}}, batchCount: 1, expectedErrorMatch: "lacks batch 1"},
+		"unsorted":                       {batches: []batch{{0, "a="}, {2, "b="}, {1, "c="}}, expectedErrorMatch: `"b" follows "c"`},
+		"beyond the window":              {batches: []batch{{0, "a="}, {9, "b="}}, expectedErrorMatch: "cannot take batch"},
+		"beyond the window of version 3": {batches: []batch{{0, "a="}, {5, "b="}}, version: format.StateVersion3, expectedErrorMatch: "cannot take batch"},
+		"gap at the end of the window":   {batches: []batch{{0, "a="}, {8, "c="}}, batchCount: 1, expectedErrorMatch: "lacks batch 1"},
+		"with a chunk":                   {batches: []batch{{0, "a="}, {2, "b=content"}}, expectedErrorMatch: "cannot take batch"},
+		"version 1":                      {batches: []batch{{0, "a="}, {2, "b="}}, version: 1, expectedErrorMatch: "cannot take batch"},
+		"gap":                            {batches: []batch{{0, "a="}, {2, "c="}}, batchCount: 1, expectedErrorMatch: "lacks batch 1"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := statetest.NewAtVersion1(t)
-			if !test.isVersion1 {
-				c.RaiseFormatVersion()
-			}
+			c := statetest.NewAtVersion(t, cmp.Or(test.version, format.NewestStateVersion))
 			workspaceID, stageID := c.Create("w"), statetest.NewID()
 			mount := c.Open("w", 0)
 			var commands []*pb.Command

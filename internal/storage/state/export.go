@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
@@ -40,6 +41,15 @@ func HasFinishedPurge(key, value []byte) (_ bool, err error) {
 	return bytes.Equal(key, makeKey(tableGlobal)) && decodeRecord[pb.GlobalRecord](value).GetPurgeIndex() > 0, nil
 }
 
+// CountCells returns the number of open cells if a row of VisitRows has that, and otherwise 0.
+func CountCells(key, value []byte) (cellCount int, err error) {
+	defer catchFailure(&err)
+	if bytes.Equal(key, makeKey(tableCell)) {
+		cellCount = len(decodeRecord[pb.CellRecord](value).GetNamespaceCounts())
+	}
+	return cellCount, nil
+}
+
 // ListRowChunks returns the chunks of the file version in a row of VisitRows. Other rows have none.
 func ListRowChunks(key, value []byte) (hashes []chunk.Hash, err error) {
 	defer catchFailure(&err)
@@ -62,7 +72,11 @@ func AdoptRow(key, value []byte, logIndex uint64, place func(*pb.Pack) (*pb.Pack
 		return encodeRecord(record), err
 	case bytes.Equal(key, makeKey(tableGlobal)):
 		record := decodeRecord[pb.GlobalRecord](value)
-		record.Index, record.FenceIndex = logIndex, logIndex
+		record.Index, record.FenceIndex, record.ClusterEpoch = logIndex, logIndex, format.NewRestoredEpoch(logIndex)
+		return encodeRecord(record), nil
+	case bytes.Equal(key, makeKey(tableCell)):
+		record := decodeRecord[pb.CellRecord](value)
+		record.IsUnreconciled = true
 		return encodeRecord(record), nil
 	case bytes.HasPrefix(key, makeKey(tableSession)):
 		record := decodeRecord[pb.SessionRecord](value)

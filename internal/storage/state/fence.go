@@ -10,19 +10,19 @@ import (
 // numbers of lost commits are used again, so P3 cannot be checked for an earlier mount. GlobalRecord.fence_index
 // invalidates all of those at once (I4). Renewals and lease expiry then release their pins.
 
-// FenceHoldings applies the log entry at index, which removed a member that was declared lost.
-func (m *Machine) FenceHoldings(batch *pebble.Batch, index uint64) (err error) {
+// FenceHoldings applies the log entry at index, which removed a member that was declared lost. nonce is random.
+func (m *Machine) FenceHoldings(batch *pebble.Batch, index, nonce uint64) (err error) {
 	defer catchFailure(&err)
-	t := &transaction{store: store{reader: batch, counts: &m.counts, cache: m.cache}, batch: batch, rowWrites: &m.rowWrites}
-	t.discard()
-	if m.global == nil {
-		m.global = t.getGlobal()
+	t := m.beginTransaction(batch, nil)
+	t.global.Index, t.global.FenceIndex = index, index
+	if t.global.ClusterEpoch = nil; t.isActive(format.StateVersion4) {
+		t.global.ClusterEpoch = format.NewClusterEpoch(index, nonce)
+		record := t.getCellRecord()
+		record.IsUnreconciled = true
+		t.saveCellRecord(record)
 	}
-	if t.global = m.global; t.isActive(format.StateVersion2) {
-		t.global.Index, t.global.FenceIndex = index, index
-		t.setRecord(makeKey(tableGlobal), t.global)
-		t.flush()
-	}
+	t.setRecord(makeKey(tableGlobal), t.global)
+	t.flush()
 	return nil
 }
 

@@ -36,64 +36,97 @@ func TestRestoredMountIsRefusedBeforeTheFirstTick(t *testing.T) {
 	c.Accept(later.NewCommit(statetest.NewDelta("a=3")))
 }
 
-func TestFenceChangesNothingAtVersion1(t *testing.T) {
-	c := statetest.NewAtVersion1(t)
-	batch := c.DB.NewIndexedBatch()
-	defer batch.Close()
-	require.NoError(t, c.Machine.FenceHoldings(batch, c.GetIndex()+1))
-	require.True(t, batch.Empty(), "a replica of the first release writes nothing for this entry")
+func TestEachLossBeginsAnotherClusterEpoch(t *testing.T) {
+	epochs := map[string]bool{}
+	for nonce := range uint64(2) {
+		c := statetest.New(t)
+		getEpoch := func() string {
+			return string(c.Accept(statetest.NewCommand(&pb.Tick{KeepSettings: true})).GetClusterEpoch())
+		}
+		require.Empty(t, getEpoch())
+		batch := c.DB.NewIndexedBatch()
+		require.NoError(t, c.Machine.FenceHoldings(batch, c.GetIndex(), nonce+1))
+		require.NoError(t, errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
+		epochs[getEpoch()] = true
+
+		restored, err := state.AdoptRow([]byte("sG"), []byte(c.ReadRecords()["sG"]), c.GetIndex(), nil)
+		require.NoError(t, err)
+		require.NoError(t, c.DB.Set([]byte("sG"), restored, pebble.NoSync))
+		c.Restart()
+		epoch := getEpoch()
+		require.Equal(t, epoch, getEpoch())
+		epochs[epoch] = true
+	}
+	require.Len(t, epochs, 4, "the two clusters have equal fence indexes")
 }
 
 func applyFence(t *testing.T, c *statetest.Cluster) {
 	c.Advance(time.Second)
 	batch := c.DB.NewIndexedBatch()
-	require.NoError(t, c.Machine.FenceHoldings(batch, c.GetIndex()))
+	require.NoError(t, c.Machine.FenceHoldings(batch, c.GetIndex(), 1))
 	require.NoError(t, errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
 }
 
-func TestPurgesSinceTheNextFenceAreListedAgain(t *testing.T) {
+func TestEveryPurgeIsListedAgainAfterAFence(t *testing.T) {
 	c := statetest.New(t)
+	lostCounter := getPurgeCounter(t, c)
+	var workspaceIDs [][]byte
 	for _, name := range []string{"before", "between", "after"} {
 		if name != "before" {
 			applyFence(t, c)
 		}
-		c.Create(name)
+		workspaceIDs = append(workspaceIDs, c.Create(name))
 		finishPurge(t, c, name, 0)
 	}
-	response, err := c.GetView().ListPurges(&pb.ListPurgesRequest{AfterIndex: c.GetIndex() + 100, FenceIndex: new(uint64(0))})
+	_, err := c.GetView().ListCachePurges(&pb.ListCachePurgesRequest{AfterIndex: c.GetIndex() + 100, Counter: lostCounter})
+	require.True(t, apierror.HasCode(err, apierror.Conflict), err)
+	response, err := c.GetView().ListCachePurges(&pb.ListCachePurgesRequest{Counter: getPurgeCounter(t, c), CacheIds: workspaceIDs})
 	require.NoError(t, err)
-	require.False(t, response.IsIncomplete)
-	require.Len(t, response.Purges, 2)
-	for index, name := range []string{"between", "after"} {
-		require.Equal(t, name, response.Purges[index].Name)
-		require.NotZero(t, response.Purges[index].FenceIndex)
+	require.Len(t, response.Purges, 3)
+	for index, expectedLostName := range []string{"", "", "after"} { // An earlier purge must not erase what a later loss left in a cache.
+		require.Equal(t, workspaceIDs[index:index+1], response.Purges[index].CacheIds)
+		require.Equal(t, expectedLostName, response.Purges[index].LostName)
 	}
 }
 
-func TestPurgeBetweenTwoFencesIsListedAtVersion2(t *testing.T) {
-	c := newClusterAtVersion2(t)
-	listPurges := func(request *pb.ListPurgesRequest) []*pb.PurgeRecord {
-		response, err := c.GetView().ListPurges(request)
+func TestLostGenerationIsKeptUntilItsWorkspaceIsPurgedOrItIsDiscarded(t *testing.T) {
+	const dropped, lost, workspaceLost = pb.GenerationStatus_GENERATION_STATUS_DROPPED, pb.GenerationStatus_GENERATION_STATUS_LOST,
+		pb.GenerationStatus_GENERATION_STATUS_WORKSPACE_LOST
+	c := statetest.New(t)
+	workspaceID, otherID := createWithSecret(c, "w"), c.Create("other")
+	finishPurge(t, c, "w", 2)
+	requireStatuses := func(expected ...pb.GenerationStatus) {
+		t.Helper()
+		response, err := c.GetView().CheckGenerations(&pb.CheckGenerationsRequest{Generations: []*pb.CachedGeneration{
+			{WorkspaceId: workspaceID, Generation: 1}, {WorkspaceId: workspaceID, Generation: 3, Digest: []byte("of a lost commit")},
+			{WorkspaceId: otherID, Generation: 2}, {WorkspaceId: statetest.NewID(), Generation: 1},
+		}})
 		require.NoError(t, err)
-		require.False(t, response.IsIncomplete)
-		return response.Purges
+		require.Equal(t, expected, response.Statuses)
 	}
-	for _, name := range []string{"unrecorded", "recorded"} {
-		c.Create(name)
-		finishPurge(t, c, name, 0)
+	requireStatuses(dropped, dropped, dropped, dropped)
+	for range 2 {
+		applyFence(t, c)
+		requireStatuses(dropped, lost, lost, workspaceLost)
+		holders := finishPurge(t, c, "w", 2)
+		require.True(t, holders.HasUnknownExecutors && holders.HasLostHistory)
+		requireStatuses(dropped, dropped, lost, workspaceLost)
+
+		discardLostHistory(t, c)
+		requireStatuses(dropped, dropped, dropped, dropped)
+		c.Accept(statetest.NewCommand(&pb.ConfirmExecutors{Names: []string{"stopped"}}))
+		holders = finishPurge(t, c, "w", 2)
+		require.False(t, holders.HasUnknownExecutors || holders.HasLostHistory)
+		require.Contains(t, holders.Executors, "stopped")
 	}
-	erased := listPurges(&pb.ListPurgesRequest{})
-	applyFence(t, c)
-	c.Create("between")
-	finishPurge(t, c, "between", 0)
-	applyFence(t, c)
-	lost := listPurges(&pb.ListPurgesRequest{})[2]
-	lost.FinishClock++ // The lost log had another purge at the same index.
-	listed := &pb.ListedPurges{AfterIndex: erased[0].FinishIndex, Purges: []*pb.PurgeRecord{erased[1], lost}}
-	purges := listPurges(&pb.ListPurgesRequest{AfterIndex: lost.FinishIndex, FenceIndex: new(uint64(0)), Listed: listed})
-	require.Len(t, purges, 1)
-	require.Equal(t, "between", purges[0].Name)
-	require.NotZero(t, purges[0].FenceIndex)
+}
+
+func discardLostHistory(t *testing.T, c *statetest.Cluster) {
+	operation, err := c.GetView().PlanLostHistoryPurge()
+	require.NoError(t, err)
+	if operation != nil {
+		c.Accept(statetest.NewCommand(operation))
+	}
 }
 
 func TestWatchEndsAfterARestoreLowersTheFenceIndex(t *testing.T) {
@@ -119,4 +152,21 @@ func adoptRows(t *testing.T, c *statetest.Cluster) *pebble.Batch {
 		return errors.Join(err, restoredRows.Set(key, adopted, nil))
 	}))
 	return restoredRows
+}
+
+// Every commit has the same content, number and wall time.
+func TestGenerationIDDiffersBetweenWorkspacesAndHistories(t *testing.T) {
+	generationIDs, workspaceIDs := map[string]bool{}, [][]byte{statetest.NewID(), statetest.NewID()}
+	for nonce := range uint64(2) {
+		c := statetest.New(t)
+		batch := c.DB.NewIndexedBatch()
+		require.NoError(t, c.Machine.FenceHoldings(batch, c.GetIndex(), nonce+1))
+		require.NoError(t, errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
+		for index, name := range []string{"a", "b"} {
+			generation := c.Accept(statetest.NewCommand(&pb.CreateWorkspace{Name: name, WorkspaceId: workspaceIDs[index]})).GetGeneration()
+			require.Zero(t, generation.GetTimeNs())
+			generationIDs[string(generation.GetGenerationId())] = true
+		}
+	}
+	require.Len(t, generationIDs, 4)
 }

@@ -1,14 +1,18 @@
 package state_test
 
 import (
+	"encoding/hex"
+	"errors"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/test/expectedfailure"
 )
 
 func newCommitAfter(mount statetest.Mount, lastGeneration uint64, text string, preconditions ...*pb.Precondition) *pb.Command {
@@ -47,4 +51,63 @@ func TestSearchForForgottenCommitsIsBounded(t *testing.T) {
 	c.RaiseFormatVersion()
 	require.EqualValues(t, apierror.BaseExpired, c.Apply(newCommitAfter(mount, 0, "output=1", &pb.Precondition{Path: []byte("input")})).GetError().GetCode())
 	c.Accept(newCommitAfter(mount, 0, "output=1"))
+}
+
+func TestCommitAfterARebaseWithoutAPinIsFound(t *testing.T) {
+	c := statetest.New(t)
+	workspaceID := c.Create("w", "log=1")
+	expired := c.Open("w", 0)
+	c.Close(expired)
+	rebased := expired
+	rebased.ID = statetest.NewID()
+	c.Accept(statetest.NewCommand(&pb.OpenMount{MountId: rebased.ID, Workspace: "w", ReplacedMountId: expired.ID, PublicMountId: "public"}))
+	c.Accept(rebased.NewCommit(statetest.NewDelta("log=2")))
+	c.Commit("w", statetest.NewDelta("other=1"))
+
+	for publicID, expectedCount := range map[string]int{"public": 1, "other": 0, "": 0} {
+		response, err := c.GetView().FindCommittedChanges(&pb.FindCommittedChangesRequest{
+			WorkspaceId: workspaceID, MountId: expired.ID, PublicMountId: publicID, LastGeneration: 1,
+			Changes: []*pb.CheckpointedChange{{Path: []byte("log"), BaseGeneration: 1}, {Path: []byte("other"), BaseGeneration: 1}},
+		})
+		require.NoError(t, err)
+		require.Len(t, response.GetConflicts(), expectedCount, "public ID %q", publicID)
+	}
+}
+
+// findCommitAfterRebases rebases a mount twice at version 3 and commits. It searches as an executor that knows only knownRebaseCount of the rebases.
+func findCommitAfterRebases(t *testing.T, knownRebaseCount int, hasLeaseExpired bool) bool {
+	c := statetest.NewAtVersion(t, format.StateVersion3)
+	workspaceID := c.Create("w", "log=1")
+	mount := c.Open("w", 0)
+	mountIDs := [][]byte{mount.ID}
+	for range 2 {
+		replaced := mount
+		if mount.ID = statetest.NewID(); hasLeaseExpired {
+			c.Close(replaced)
+		}
+		c.Accept(statetest.NewCommand(&pb.OpenMount{MountId: mount.ID, Workspace: "w", ReplacedMountId: replaced.ID}))
+		mountIDs = append(mountIDs, mount.ID)
+	}
+	c.Accept(mount.NewCommit(statetest.NewDelta("log=2")))
+	response, err := c.GetView().FindCommittedChanges(&pb.FindCommittedChangesRequest{
+		WorkspaceId: workspaceID, MountId: mountIDs[knownRebaseCount], PublicMountId: hex.EncodeToString(mountIDs[0]), LastGeneration: 1,
+	})
+	require.NoError(t, err)
+	return response.GetHasLaterCommit()
+}
+
+func TestCommitAfterAForgottenRebaseIsFoundAtVersion3(t *testing.T) {
+	for knownRebaseCount := range 2 {
+		require.True(t, findCommitAfterRebases(t, knownRebaseCount, false), "the executor knows %d rebases", knownRebaseCount)
+	}
+}
+
+func TestCommitAfterAForgottenRebaseOfAnExpiredLeaseIsMissedAtVersion3(t *testing.T) {
+	isFound := findCommitAfterRebases(t, 0, true)
+	expectedfailure.Run(t, "forgotten-rebase-hides-a-commit", "^the commit was not found$", func() error {
+		if !isFound {
+			return errors.New("the commit was not found")
+		}
+		return nil
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
@@ -29,12 +28,18 @@ func (t *transaction) forkWorkspace(r request, fork *pb.ForkWorkspace) (*pb.Resu
 	source := t.getWorkspace(stage.Fork.SourceId)
 	t.closeStage(stage, workspace)
 	workspace.Rules = source.Rules
-	if ttl := clampDuration(fork.TtlNs); ttl > 0 && t.isActive(format.StateVersion2) {
-		workspace.ExpiryClock, workspace.ExpiresNs = t.global.Clock+ttl, r.WallTimeNs+ttl
-		t.startTimer(timerForkExpiry, workspace.ExpiryClock, workspace.Id, nil)
+	t.startForkTTL(r, workspace, fork.TtlNs)
+	message := fmt.Sprintf(format.ForkMessage, source.Name, stage.Fork.Generation)
+	info := &pb.GenerationInfo{Author: fork.Author, Message: message, Subject: t.selectSubject(fork.Subject)}
+	t.recordForkSource(workspace, source, stage.Fork.Generation, info)
+	return t.publishWorkspace(r, workspace, fork.Name, stage.Progress.Totals, info)
+}
+
+func (t *transaction) startForkTTL(r request, fork *pb.WorkspaceRecord, ttlNanos int64) {
+	if ttl := clampDuration(ttlNanos); ttl > 0 {
+		fork.ExpiryClock, fork.ExpiresNs = t.global.Clock+ttl, r.WallTimeNs+ttl
+		t.startTimer(timerForkExpiry, fork.ExpiryClock, fork.Id, nil)
 	}
-	message := fmt.Sprintf(forkMessageFormat, source.Name, stage.Fork.Generation)
-	return t.publishWorkspace(r, workspace, fork.Name, stage.Progress.Totals, &pb.GenerationInfo{Author: fork.Author, Message: message})
 }
 
 // expireFork deletes a fork whose TTL has passed. While it is pinned, the release of its last pin starts the timer again.
@@ -92,7 +97,7 @@ func (t *transaction) findOrOpenFork(r request, fork *pb.ForkWorkspace) (*pb.Sta
 		return nil, nil, err
 	}
 	if t.getWorkspace(fork.WorkspaceId).GetStatus() == statusPurging {
-		return nil, nil, apierror.New(apierror.Unavailable, "the fork %q was aborted after %v without progress", fork.Name, t.getForkTimeout())
+		return nil, nil, apierror.New(apierror.Unavailable, "the fork %q was aborted after %v without progress", fork.Name, ForkTimeout)
 	}
 	workspace, err := t.newWorkspace(fork.WorkspaceId)
 	if err != nil {
@@ -104,17 +109,9 @@ func (t *transaction) findOrOpenFork(r request, fork *pb.ForkWorkspace) (*pb.Sta
 	}
 	stage.RequestId = r.RequestId
 	stage.Fork = t.startFork(workspace, stage, source, generation)
-	if t.isActive(format.StateVersion2) {
-		t.startTimer(timerFork, t.global.Clock, stage.Id, encodeNumber(stage.Number))
-	}
+	t.recordFork(workspace, stage.Fork)
+	t.startTimer(timerFork, t.global.Clock, stage.Id, encodeNumber(stage.Number))
 	return stage, workspace, nil
-}
-
-func (t *transaction) getForkTimeout() time.Duration {
-	if t.isActive(format.StateVersion2) {
-		return ForkTimeout
-	}
-	return StageTimeout
 }
 
 // The copy functions return the cursor at which the budget ran out, or nil at the end.
@@ -128,7 +125,7 @@ func (t *transaction) copyRows(source, workspace *pb.WorkspaceRecord, written *p
 	var ancestors manifest.AncestorCounter
 	for path := range rows.scanUpperPaths(progress.Cursor, 1+len(source.Bases)-len(workspace.Bases)) {
 		version, _ := rows.advance(path, progress.Generation)
-		if !budget.spendBytes(len(path)+len(version.GetEntry().GetChunks())) || !ancestors.AddPath(path) && t.isActive(format.StateVersion2) {
+		if !budget.spendBytes(len(path)+len(version.GetEntry().GetChunks())) || !ancestors.AddPath(path) {
 			return []byte(path)
 		}
 		if inherited := e.rows.findInherited(path); !inherited.hasSameEntry(version) {

@@ -3,9 +3,9 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"slices"
 
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
@@ -17,8 +17,7 @@ import (
 // written from its writer's point of view, and is read only by that writer and by the mounts that inherit that commit, which
 // inherit all that the writer did. So it means the same to each of its readers.
 //
-// The uncommitted changes of a checkpoint exist in several mounts, and a merge must not apply one twice. Executors give them a
-// change set ID. A commit lists the IDs of its changes, and before a merge an executor asks FindCommittedChanges.
+// A change set is a copy group (copygroups.go). Executors of the previous release ask FindCommittedChanges about its single paths.
 
 // maxInheritedCount bounds the mounts whose commits one mount inherits (I4).
 const maxInheritedCount = 1024
@@ -75,9 +74,6 @@ func pinsCommitsOf(mount *pb.MountRecord, mountID []byte) bool {
 
 // recordChangeSets records that the next generation commits changes of the commit's change sets.
 func (e *editor) recordChangeSets(commit *pb.Commit) error {
-	if !e.t.isActive(format.StateVersion2) {
-		return nil
-	}
 	for _, changeSetID := range commit.ChangeSetIds {
 		if err := validateID("an element of change_set_ids", changeSetID); err != nil {
 			return err
@@ -136,11 +132,7 @@ func (v *View) FindCommittedChanges(request *pb.FindCommittedChangesRequest) (_ 
 	}
 	rows := v.openRows(workspace)
 	defer rows.close()
-	var oldestGeneration uint64
-	for suffix := range v.scan(makeKey(tableGeneration, workspace.Id), nil) {
-		oldestGeneration = decodeNumber(suffix)
-		break
-	}
+	oldestGeneration := v.findOldestGeneration(workspace)
 	response, authors := &pb.FindCommittedChangesResponse{}, v.newAuthorCache(workspace)
 	if request.PublicMountId != "" {
 		response.ChangeSetCount = v.getChangeSetCount(workspace.Id, request.PublicMountId)
@@ -166,13 +158,21 @@ func (v *View) FindCommittedChanges(request *pb.FindCommittedChangesRequest) (_ 
 	return response, nil
 }
 
+// isCommitOfMount reports whether the request's mount made generation, also under the ID that a later rebase gave it.
+// Before version 4 a generation has only its origin: the mount's first ID, which is its public ID, or its first since its lease expired.
+func isCommitOfMount(generation *pb.GenerationRecord, request *pb.FindCommittedChangesRequest) bool {
+	publicID := cmp.Or(generation.PublicMountId, hex.EncodeToString(generation.OriginId))
+	return bytes.Equal(generation.MountId, request.MountId) || bytes.Equal(generation.OriginId, request.MountId) ||
+		publicID != "" && publicID == request.PublicMountId
+}
+
 // findForgottenChanges returns the changes whose path the request's mount has committed after the last generation that its executor knows.
 func (v *View) findForgottenChanges(
 	workspace *pb.WorkspaceRecord, rows *rowReader, request *pb.FindCommittedChangesRequest,
 ) (*pb.FindCommittedChangesResponse, error) {
 	var generations []uint64
 	for suffix, value := range v.scan(makeKey(tableGeneration, workspace.Id), encodeNumber(request.LastGeneration+1)) {
-		if bytes.Equal(decodeRecord[pb.GenerationRecord](value).MountId, request.MountId) {
+		if isCommitOfMount(decodeRecord[pb.GenerationRecord](value), request) {
 			generations = append(generations, decodeNumber(suffix))
 		}
 	}

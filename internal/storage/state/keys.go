@@ -38,6 +38,14 @@ const (
 	tableTombstone       table = 'Z' // workspace -> the part of its WorkspaceRecord that a purge needs after its retention
 	tableCopyLink        table = 'I' // erased workspace -> a WorkspaceRecord with its copied_layers
 	tableCopyReference   table = 'J' // copied layer [, fork] -> the layer's generation
+	tableAncestry        table = 'F' // workspace -> AncestryRecord
+	tableChild           table = 'o' // parent, child -> nothing
+	tableQuota           table = 'q' // prefix -> Quota, with only its limits
+	tablePrefixUsage     table = 'a' // prefix -> Quota, with only its usage
+	tableCheckpointBytes table = 'e' // workspace -> the stored bytes of its checkpoints
+	tableLabels          table = 'l' // workspace -> LabelsRecord
+	tableCell            table = 'w' // -> CellRecord
+	tableNamespace       table = 'm' // namespace -> the index of its cell, in one byte
 
 	// The keys of these tables continue with a workspace ID.
 	tableRow           table = 'r' // path, NUL, ^generation [, stage number] -> RowRecord
@@ -64,11 +72,18 @@ var workspaceTables = []table{
 // isCached selects the tables of small records that most commands read.
 func (t table) isCached() bool {
 	switch t {
-	case tableName, tableWorkspace, tableSession, tableMount, tableSummary, tablePublication, tablePin, tableRevocation, tableMemberNames:
+	case tableName, tableWorkspace, tableSession, tableAcknowledgement, tableMount, tableSummary, tablePublication, tablePin, tableGeneration,
+		tableRevocation, tableMemberNames,
+		tableCell, tableNamespace, tableQuota, tablePrefixUsage:
 		return true
 	default:
 		return false
 	}
+}
+
+// IsShortLived reports whether key is one that each mount writes and deletes.
+func IsShortLived(key []byte) bool {
+	return len(key) > 1 && (table(key[1]) == tableMount || table(key[1]) == tableHolding || table(key[1]) == tablePin)
 }
 
 func makeKey(t table, parts ...[]byte) []byte {

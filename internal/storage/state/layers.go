@@ -17,6 +17,8 @@ type rowReader struct {
 	bases []layerReader
 	// scannedBaseCount is the number of bases whose iterators follow a scan. The others seek.
 	scannedBaseCount int
+	// inheritedRows has results of findInherited that are needed again. Bases are immutable.
+	inheritedRows map[string]row
 }
 
 // openRows returns a reader that the caller closes.
@@ -61,6 +63,9 @@ func (r *rowReader) advance(path string, generation uint64) (version, staged row
 
 // findInherited returns the entry that the bases have at path, or the zero value.
 func (r *rowReader) findInherited(path string) row {
+	if inherited, isKnown := r.inheritedRows[path]; isKnown {
+		return inherited
+	}
 	for index, reference := range r.workspace.Bases {
 		base := &r.bases[index]
 		if index >= r.scannedBaseCount {

@@ -17,6 +17,7 @@ import (
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/test/integration"
 )
 
 const maxFamilySize = 4
@@ -179,10 +180,11 @@ func (f *modelFamily) checkNothingLeaks() {
 		c.Advance(time.Hour)
 	}
 	c.Advance(8 * 24 * time.Hour) // It ends the tombstones.
-	require.Subset(c.T, []string{"G", "E", "U", "S", "A"}, slices.Collect(maps.Keys(c.CountRecords())))
+	require.Subset(c.T, []string{"G", "w", "E", "U", "S", "A"}, slices.Collect(maps.Keys(c.CountRecords())))
 }
 
 func TestRandomForkFamiliesMatchTheModel(t *testing.T) {
+	integration.RequireTag(t)
 	t.Parallel()
 	outcomes := map[string]int{}
 	for seed := range *seedCount / 3 {
@@ -202,6 +204,9 @@ func TestRandomForkFamiliesMatchTheModel(t *testing.T) {
 			f.addMember(c.Accept(statetest.NewCommand(&pb.CreateWorkspace{Name: "w", WorkspaceId: statetest.NewID(), Payload: &pb.Payload{Delta: delta}})), tree)
 			for range 700 {
 				f.runStep()
+			}
+			if seed < prefetchedSeedCount {
+				checkRandomBatches(c, seed)
 			}
 			f.checkNothingLeaks()
 		})

@@ -21,6 +21,7 @@ import (
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/test/integration"
 )
 
 var seedCount = flag.Uint64("seeds", 30, "number of random histories in TestRandomHistoriesMatchTheModel")
@@ -48,6 +49,15 @@ type modelMount struct {
 	// isShared has the directories that it created after another commit, whose creation it has not seen.
 	isShared map[string]bool
 	pending  *modelCommit
+}
+
+// getParentBase returns the base of the directory to which entry is added, or 0 if that is new or entry is no addition.
+func (m *modelMount) getParentBase(entry manifest.Entry) uint64 {
+	parent, _ := manifest.SplitPath(entry.Path)
+	if parent == "" || m.tree.Get(entry.Path).Exists() || m.tree.Get(parent).Kind != manifest.Directory {
+		return 0
+	}
+	return cmp.Or(m.bases[parent], m.Generation)
 }
 
 type modelCommit struct {
@@ -105,6 +115,15 @@ func (m *model) judge(commit *modelCommit) (effective []manifest.Entry, stalePat
 			stalePaths = append(stalePaths, change.Path)
 		default:
 			effective = append(effective, m.adjustTime(mount, old, change))
+		}
+	}
+	for _, change := range effective {
+		parent, _ := manifest.SplitPath(change.Path)
+		base := mount.getParentBase(change)
+		isDeleted := func(g *modelGeneration) bool { return g.tree.Get(parent).Kind != manifest.Directory }
+		if base != 0 && head.Get(parent).Kind == manifest.Directory && slices.ContainsFunc(m.history[base:], isDeleted) {
+			stalePaths = append(stalePaths, parent)
+			m.outcomes["recreated parent"]++
 		}
 	}
 	for _, precondition := range commit.command.GetCommit().Preconditions {
@@ -252,7 +271,7 @@ func (m *model) buildDelta(mount *modelMount, changes []manifest.Entry) *pb.Delt
 	delta := &pb.Delta{}
 	for _, entry := range changes {
 		change := &pb.Change{Entry: entry.ToProto(), BaseGeneration: mount.bases[entry.Path], Role: getModelRole(entry)}
-		change.IsTimeOnly = entry.HasSameContent(mount.tree.Get(entry.Path))
+		change.IsTimeOnly, change.ParentBaseGeneration = entry.HasSameContent(mount.tree.Get(entry.Path)), mount.getParentBase(entry)
 		delta.Changes = append(delta.Changes, change)
 		if entry.Kind != manifest.File {
 			continue
@@ -384,6 +403,7 @@ func (m *model) checkDifference(workspaceID []byte, from, to uint64, before, aft
 }
 
 func (m *model) checkReads() {
+	require.Equal(m.T, m.GetView().MeasureMetadataBytes(m.workspaceID), m.GetView().GetMetadataBytes(m.workspaceID))
 	retained := m.listRetained()
 	path := m.pickPath(m.history[m.getHead()].tree)
 	var expectedLog, actualLog []uint64
@@ -504,10 +524,11 @@ func (m *model) checkNothingLeaks() {
 	counts := m.CountRecords()
 	require.Equal(m.T, []int{head.Len(), len(parents), 1, 1, counts["p"]}, []int{counts["r"], counts["d"], counts["g"], counts["W"], counts["P"]})
 	require.LessOrEqual(m.T, counts["u"], head.Len())
-	require.Subset(m.T, []string{"G", "E", "U", "N", "W", "S", "A", "P", "r", "d", "g", "u", "p"}, slices.Collect(maps.Keys(counts)))
+	require.Subset(m.T, []string{"G", "w", "E", "U", "N", "W", "F", "S", "A", "P", "r", "d", "g", "u", "p"}, slices.Collect(maps.Keys(counts)))
 }
 
 func TestRandomHistoriesMatchTheModel(t *testing.T) {
+	integration.RequireTag(t)
 	t.Parallel()
 	outcomes := map[string]int{}
 	for seed := range *seedCount {
@@ -519,9 +540,12 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 				m.runStep()
 			}
 			m.checkReads()
+			if seed < prefetchedSeedCount {
+				checkRandomBatches(m.Cluster, seed)
+			}
 			m.checkNothingLeaks()
 		})
 	}
 	t.Log(outcomes)
-	require.Len(t, outcomes, 13, "some outcome never occurred")
+	require.Len(t, outcomes, 14, "some outcome never occurred")
 }

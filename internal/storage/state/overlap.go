@@ -1,22 +1,17 @@
 package state
 
 import (
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 // This file holds the rules for two commits that write one path: creations of the same directory, and a direct commit over a staged row.
 //
-// Since version 2 a merged creation is a change like any other: it has a row, updates the summaries, and marks a stage that removes the directory.
-// At version 1 it writes no row, or a guard in a stage.
+// A merged creation is a change like any other: it has a row, updates the summaries, and marks a stage that removes the directory.
 
-// maxVersion1StageConflicts bounds, at version 1, the conflicts that direct commits add to a stage.
-const maxVersion1StageConflicts = 16
-
-// isBehindStage reports whether this is a direct commit at version 2 while a stage is being published.
+// isBehindStage reports whether this is a direct commit while a stage is being published.
 func (e *editor) isBehindStage() bool {
-	return e.stageNumber == 0 && getPublishingStage(e.workspace) != nil && e.t.isActive(format.StateVersion2)
+	return e.stageNumber == 0 && getPublishingStage(e.workspace) != nil
 }
 
 // isMergedCreation reports whether entry creates the directory head, which another commit has created after base.
@@ -44,9 +39,11 @@ func (e *editor) resolveOverlap(old, entry manifest.Entry, head, staged row, isM
 	if staged.RowRecord == nil || e.stageNumber != 0 {
 		return
 	}
+	record := &pb.RowRecord{Writer: e.mount.Writer, OtherGeneration: head.getForeignGeneration(e.mount), IsMergedCreation: isMergedCreation}
+	e.setCreation(record, entry, head)
+	next := row{record, e.getNextGeneration()}
 	if staged.isTimeOnly() {
-		record := &pb.RowRecord{Writer: e.mount.Writer, OtherGeneration: head.getForeignGeneration(e.mount), IsMergedCreation: isMergedCreation}
-		e.moveStagedRow(old, entry, row{record, e.getNextGeneration()}, staged)
+		e.moveStagedRow(old, entry, next, staged)
 		return
 	}
 	stagedEntry := staged.parseEntry(entry.Path)
@@ -54,19 +51,10 @@ func (e *editor) resolveOverlap(old, entry manifest.Entry, head, staged row, isM
 		e.addStageConflict(entry.Path)
 		return
 	}
-	stage, parent := e.getOverlappedStage(), e.getParentSummary(entry.Path)
-	parent.PendingChildCount -= 1 - countExisting(old)
-	if e.t.isActive(format.StateVersion2) {
-		staged.OtherGeneration, staged.IsMergedCreation = e.getNextGeneration(), true
-		e.moveStagedRow(old, entry, row{}, staged)
-		return
-	}
-	e.t.replaceInTotals(stage.Progress.Totals, stagedEntry, old)
-	e.t.delete(appendRowKey(nil, e.workspace.Id, entry.Path, staged.generation, stage.Number))
-	e.setRow(entry.Path, e.getNextGeneration()+1, stage.Number, &pb.RowRecord{IsGuard: true})
-	for summary := parent; summary != nil; summary = summary.parent {
-		summary.PendingChangeCount--
-	}
+	e.getParentSummary(entry.Path).PendingChildCount -= 1 - countExisting(old)
+	staged.OtherGeneration, staged.IsMergedCreation = e.getNextGeneration(), true
+	staged.IsDirectoryCreation, staged.CreatedGeneration = false, next.getCreatedGeneration()
+	e.moveStagedRow(old, entry, row{}, staged)
 }
 
 func (e *editor) getOverlappedStage() *pb.StageRecord {
@@ -78,7 +66,7 @@ func (e *editor) getOverlappedStage() *pb.StageRecord {
 
 func (e *editor) addStageConflict(path string) {
 	progress := e.getOverlappedStage().Progress
-	if isConflictListFull(progress) || len(progress.Conflicts) >= maxVersion1StageConflicts && !e.t.isActive(format.StateVersion2) {
+	if isConflictListFull(progress) {
 		return
 	}
 	progress.Conflicts = append(progress.Conflicts, &pb.Conflict{Path: []byte(path), Generation: e.getNextGeneration()})

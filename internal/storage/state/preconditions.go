@@ -11,13 +11,20 @@ import (
 )
 
 const (
-	// maxGlobSteps bounds the paths that the glob preconditions of one commit visit (I4). Beyond it, a glob covers its whole directory.
+	// maxGlobSteps bounds the paths that the glob and listing preconditions of one commit visit (I4). Beyond it, each covers its whole directory.
 	maxGlobSteps = 1 << 16
 	// globCompilationSteps is what compiling a glob counts for.
 	globCompilationSteps = 128
 )
 
 func (e *editor) checkPreconditions(preconditions []*pb.Precondition) error {
+	if len(preconditions) == 0 {
+		return nil
+	}
+	// Most paths are files, which have no summary. One iterator shows that for a tenth of the cost of point reads.
+	summaryPrefix := makeKey(tableSummary, e.workspace.Id)
+	summaries := e.t.openIterator(summaryPrefix, getPrefixEnd(summaryPrefix))
+	defer closeIterator(summaries)
 	remainingSteps := maxGlobSteps
 	for _, precondition := range preconditions {
 		if err := validatePathOrRoot(precondition.Path); err != nil {
@@ -28,8 +35,11 @@ func (e *editor) checkPreconditions(preconditions []*pb.Precondition) error {
 		if err != nil {
 			return err
 		}
-		coversLinks := precondition.CoversLinks && e.t.isActive(format.StateVersion3)
-		changed := e.getForeignTreeGeneration(path)
+		coversLinks := precondition.CoversLinks
+		changed := e.rows.findVersion(path, newestGeneration).getForeignGeneration(e.mount)
+		if e.t.mayHaveKey(summaries, makeSummaryKey(e.workspace, path)) {
+			changed = max(changed, e.getForeignDescendantGeneration(path))
+		}
 		if coversLinks && changed <= base {
 			if changed = e.getForeignLinkGeneration(path); changed > base {
 				e.addConflict(path, changed)
@@ -39,7 +49,11 @@ func (e *editor) checkPreconditions(preconditions []*pb.Precondition) error {
 		if changed <= base {
 			continue
 		}
-		if precondition.Glob != "" && e.t.isActive(format.StateVersion2) && remainingSteps > 0 {
+		if precondition.IsListing && e.t.isActive(format.StateVersion4) && remainingSteps > 0 {
+			if remainingSteps = e.checkListing(path, base, remainingSteps); remainingSteps > 0 {
+				continue
+			}
+		} else if precondition.Glob != "" && remainingSteps > 0 {
 			glob, err := pathglob.Compile(precondition.Glob)
 			if err != nil {
 				return err
@@ -55,11 +69,6 @@ func (e *editor) checkPreconditions(preconditions []*pb.Precondition) error {
 		e.addConflict(path, changed)
 	}
 	return nil
-}
-
-// getForeignTreeGeneration returns the newest generation in which another mount changed path or a descendant of it.
-func (e *editor) getForeignTreeGeneration(path string) uint64 {
-	return max(e.rows.findVersion(path, newestGeneration).getForeignGeneration(e.mount), e.getForeignDescendantGeneration(path))
 }
 
 // getForeignLinkGeneration returns the generation in which another mount made an ancestor of path a symbolic link, or 0.
@@ -120,11 +129,42 @@ func (e *editor) checkGlob(directory string, glob *pathglob.Glob, splits []pathg
 	return remainingSteps
 }
 
+// checkListing adds a conflict if directory is none in the head, and for each name in it that exists in only one of base and the head.
+// Its result is that of checkGlob. If base was collected, each name that has changed since conflicts.
+func (e *editor) checkListing(directory string, base uint64, remainingSteps int) int {
+	if version := e.rows.findVersion(directory, e.workspace.Head); directory != "" && version.generation > base && version.getKind() != manifest.Directory {
+		e.addConflict(directory, version.generation)
+	}
+	_, baseErr := e.t.findGeneration(e.workspace, base)
+	rows := e.t.openRows(e.workspace)
+	defer rows.close()
+	prefix := manifest.GetPrefix(directory)
+	for start, hasMore := prefix, true; hasMore; {
+		hasMore = false
+		for path := range rows.scanPaths([]byte(start)) {
+			if remainingSteps--; remainingSteps <= 0 || !strings.HasPrefix(path, prefix) {
+				return remainingSteps
+			}
+			if name, _, isNested := strings.Cut(path[len(prefix):], "/"); isNested {
+				start, hasMore = prefix+name+"0", true // As in checkGlob.
+				break
+			}
+			if current, _ := rows.advance(path, e.workspace.Head); current.generation > base {
+				previous := e.rows.findVersion(path, base)
+				if baseErr != nil || (current.getKind() == manifest.Absent) != (previous.getKind() == manifest.Absent) {
+					e.addConflict(path, current.generation)
+				}
+			}
+		}
+	}
+	return remainingSteps
+}
+
 // recordReplacedDirectories marks the directories that an accepted commit replaces. Their preconditions have refused
 // this commit if another changed them first, and checkReplacedDirectories refuses those that come later.
 func (e *editor) recordReplacedDirectories(preconditions []*pb.Precondition) {
 	for _, precondition := range preconditions {
-		if precondition.ReplacesDirectory && len(precondition.Path) > 0 && e.t.isActive(format.StateVersion2) {
+		if precondition.ReplacesDirectory && len(precondition.Path) > 0 {
 			summary := e.getSummary(string(precondition.Path))
 			summary.ReplacedGeneration, summary.ReplacedWriter = e.getNextGeneration(), e.mount.Writer
 			if e.stageNumber == 0 && summary.PendingChangeCount > 0 {

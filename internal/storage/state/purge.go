@@ -17,6 +17,7 @@ import (
 //  1. PurgeWorkspace raises purged_before, below which findGeneration refuses, and starts a PurgeRecord.
 //  2. The leader runs a pass that keeps no unmarked chunk, and proposes FinishPurge. Until then the purge is pending.
 //  3. Each storage node and executor reads the finished purges in order, erases its own files, and reports how far it is.
+//  4. A repeat starts the purge again if a descendant that had the content has been removed since (view_purge.go).
 //
 // Its invariants:
 //
@@ -56,13 +57,16 @@ func (t *transaction) savePurge(record *pb.PurgeRecord, finishIndex uint64) {
 func (t *transaction) purgeGenerations(r request, purge *pb.PurgeWorkspace) (*pb.Result, error) {
 	workspace, err := t.findWorkspaceByID(purge.WorkspaceId)
 	var isExpired, isStored bool
-	if err != nil && purge.BeforeGeneration == allGenerations {
-		if workspace, isStored = t.findExpiredWorkspace(purge.WorkspaceId); workspace != nil {
+	isRemote := purge.RemoteSubject != nil && t.isActive(format.StateVersion4)
+	if isRemote {
+		workspace, err = t.openRemoteSubject(purge)
+	} else if err != nil && purge.BeforeGeneration == allGenerations {
+		if workspace, isStored = t.findExpiredWorkspace(purge.WorkspaceId, purge.Name); workspace != nil {
 			isExpired, err = true, nil
 		}
 	}
 	limitErr := checkLimit("the number of forks that copied the workspace", len(purge.Copies), MaxListLength)
-	if err := cmp.Or(t.requireVersion2("a purge"), err, limitErr); err != nil {
+	if err := cmp.Or(err, limitErr); err != nil {
 		return nil, err
 	}
 	if purge.Name != workspace.Name {
@@ -86,23 +90,38 @@ func (t *transaction) purgeGenerations(r request, purge *pb.PurgeWorkspace) (*pb
 			t.saveWorkspace(other)
 		}
 	}
-	if isExpired {
+	isRootUnknown := workspace.Head == 0 && t.getPurge(workspace.Id) == nil && t.getAncestry(workspace.Id).GetCreatedIndex() == 0
+	if isRemote {
+		isRootUnknown = purge.RemoteSubject.Record == nil
+		t.startErasure(workspace, purge.Copies)
+	} else if isExpired {
 		t.purgeExpiredWorkspace(workspace, isStored, purge.Copies)
-		return &pb.Result{}, nil
+	} else {
+		t.dropGenerations(r, workspace, purge)
 	}
+	if t.isActive(format.StateVersion4) {
+		record := t.getPurge(workspace.Id)
+		record.RequestedIndex, record.HoldersDigest = t.global.Index, purge.HoldersDigest
+		record.FirstIndex = cmp.Or(record.FirstIndex, t.global.Index)
+		record.CoversAll = record.CoversAll || isRootUnknown
+		t.savePurge(record, 0)
+	}
+	return &pb.Result{}, nil
+}
+
+func (t *transaction) dropGenerations(r request, workspace *pb.WorkspaceRecord, purge *pb.PurgeWorkspace) {
 	t.purgeHiddenBases(workspace)
 	workspace.PurgedBefore = max(workspace.PurgedBefore, purge.BeforeGeneration)
 	t.startErasure(workspace, purge.Copies)
 	if purge.BeforeGeneration != allGenerations {
 		t.saveWorkspace(workspace)
-		return &pb.Result{}, nil
+		return
 	}
 	if workspace.Status == statusLive {
 		t.markDeleted(r, workspace)
 	}
 	t.addPurgedTombstone(workspace)
 	t.discardWorkspace(workspace)
-	return &pb.Result{}, nil
 }
 
 // registerCopy follows the start of a fork, which copies all that its copied layers store. If that includes
@@ -239,7 +258,7 @@ func (t *transaction) finishPurge(finish *pb.FinishPurge) (*pb.Result, error) {
 // prunePurge removes a record that has not started again since finishIndex, unless forks still keep its workspace.
 func (t *transaction) prunePurge(workspaceID []byte, finishIndex uint64) {
 	record := t.getPurge(workspaceID)
-	if record.GetFinishIndex() != finishIndex {
+	if record.GetFinishIndex() != finishIndex || record.Name == lostHistoryName {
 		return
 	}
 	workspace := t.getWorkspace(workspaceID)
@@ -257,7 +276,7 @@ func (t *transaction) prunePurge(workspaceID []byte, finishIndex uint64) {
 
 // dropUploads skips a layout that has entered the catalog meanwhile.
 func (t *transaction) dropUploads(drop *pb.DropUploads) (*pb.Result, error) {
-	if err := cmp.Or(t.requireVersion2("dropping uploads"), checkLimit("the number of layouts", len(drop.Layouts), MaxListLength)); err != nil {
+	if err := checkLimit("the number of layouts", len(drop.Layouts), MaxListLength); err != nil {
 		return nil, err
 	}
 	for _, layout := range drop.Layouts {
@@ -289,12 +308,4 @@ func (s *store) decodeResult(encoded []byte) *pb.Result {
 		}
 	}
 	return result
-}
-
-// hasErased reports whether progress, which may be nil, covers a purge.
-func hasErased(progress *pb.ErasureProgress, record *pb.PurgeRecord, fenceIndex uint64) bool {
-	if progress.GetFenceIndex() != fenceIndex {
-		return false
-	}
-	return record.FinishIndex != 0 && record.FinishIndex <= progress.GetIndex() && !slices.Contains(progress.PendingIndexes, record.FinishIndex)
 }

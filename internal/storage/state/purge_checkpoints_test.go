@@ -7,10 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
-	"github.com/quillfern/snapws/proto/pb"
 )
 
 // expireCheckpointedFork deletes the secret in "fork", creates checkpoint "c", and lets "fork" expire. It returns the checkpoint's ID.
@@ -31,10 +29,10 @@ func TestPurgeListsTheCheckpointOfAnExpiredFork(t *testing.T) {
 		for _, isCopy := range []bool{false, true} {
 			t.Run(fmt.Sprintf("before=%d,isCopy=%t", before, isCopy), func(t *testing.T) {
 				s := newScript(t)
-				sourceID := id.Workspace(s.Create("w", "secret="+secret))
+				sourceID := s.Create("w", "secret="+secret)
 				s.Commit("w", statetest.NewDelta("-secret"))
 				if isCopy {
-					importSecret(s.Cluster, "fork", id.NewWithOrigin(sourceID, 1))
+					commitSecretToFork(s.Cluster, "fork", sourceID, 1)
 					finishPurge(t, s.Cluster, "w", before)
 				} else {
 					s.Fork("w", 1, "fork")
@@ -52,13 +50,11 @@ func TestPurgeListsTheCheckpointOfAnExpiredFork(t *testing.T) {
 	}
 }
 
-func TestPurgeIsBusyWhileACheckpointPinsAnExpiredCopy(t *testing.T) {
+func TestPurgeListsTheCheckpointOfACopyThatExpiredBeforeIt(t *testing.T) {
 	s := newScript(t)
-	importSecret(s.Cluster, "fork", id.NewWithOrigin(id.Workspace(s.Create("w", "secret="+secret)), 1))
+	commitSecretToFork(s.Cluster, "fork", s.Create("w", "secret="+secret), 1)
 	checkpointID := expireCheckpointedFork(s)
-	_, err := s.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "w", Delete: true})
-	require.True(t, apierror.HasCode(err, apierror.Busy), err)
-	require.ErrorContains(t, err, checkpointID)
+	require.Equal(t, []string{checkpointID}, finishPurge(t, s.Cluster, "w", 0).Checkpoints)
 	s.runLines("drop c")
 	s.Advance(time.Second)
 	require.Empty(t, finishPurge(t, s.Cluster, "w", 0).Forks)

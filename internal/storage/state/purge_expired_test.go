@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -76,7 +75,7 @@ func TestPurgeCoversTheForksOfExpiredForks(t *testing.T) {
 }
 
 func TestCopyLinksOfAChainAreCompressedAndRemoved(t *testing.T) {
-	c := statetest.New(t)
+	c := statetest.NewAtVersion(t, format.StateVersion3)
 	createDeepFork(c)
 	c.Fork("w", 2, "0")
 	for index := range 10 {
@@ -127,6 +126,7 @@ func TestPurgeListsAForkOfVersion1ThatHadItsOwnPurge(t *testing.T) {
 	createWithSecret(c, "w")
 	c.Fork("w", 2, "child")
 	c.RaiseFormatVersion()
+	declareOrigins(t, c)
 	finishPurge(t, c, "child", c.Commit("child", statetest.NewDelta("unrelated=1")))
 	require.Equal(t, []string{"child"}, finishPurge(t, c, "w", 3).Forks)
 	require.Equal(t, []string{"child"}, finishPurge(t, c, "w", 0).Forks)
@@ -136,11 +136,10 @@ func TestPurgeListsAForkOfVersion1ThatHadItsOwnPurge(t *testing.T) {
 func createLateCopy(t *testing.T, c *statetest.Cluster) {
 	t.Helper()
 	createDeepFork(c)
-	c.Fork("w", 2, "holder")
-	finishPurge(t, c, "w", 3)
+	purgeAsRelease(t, c, "w", 3, c.Fork("w", 2, "holder"))
 	c.Fork("holder", 0, "middle")
 	c.Fork("middle", 0, "copy")
-	c.RaiseFormatVersion() // Copy links need version 3.
+	c.RaiseFormatVersion()
 	expireWorkspace(c, "holder")
 	expireWorkspace(c, "middle")
 	require.Equal(t, []string{"copy"}, finishPurge(t, c, "w", 3).Forks)
@@ -149,7 +148,7 @@ func createLateCopy(t *testing.T, c *statetest.Cluster) {
 }
 
 func reportErasure(c *statetest.Cluster) {
-	c.Accept(statetest.NewCommand(&pb.RenewSession{Erasure: &pb.ErasureProgress{Index: c.GetIndex()}}))
+	c.Accept(statetest.NewCommand(&pb.RenewSession{Erasure: &pb.ErasureProgress{Counter: &pb.PurgeCounter{PurgeIndex: c.GetIndex()}}}))
 }
 
 func TestPurgeWaitsForTheErasureOfALateCopy(t *testing.T) {
@@ -188,7 +187,7 @@ func requireErasureAfterExpiry(t *testing.T, c *statetest.Cluster, lastHolder st
 	holders := finishPurge(t, c, "w", 3)
 	require.Empty(t, holders.Forks)
 	require.Len(t, holders.Executors, 1)
-	response, err := c.GetView().ListPurges(&pb.ListPurgesRequest{})
+	response, err := c.GetView().ListPurges(0)
 	require.NoError(t, err)
 	require.True(t, slices.ContainsFunc(response.Purges, func(record *pb.PurgeRecord) bool {
 		return record.FinishIndex > previousIndex && record.BeforeGeneration > 1
@@ -208,15 +207,13 @@ func TestPurgeOfVersion2WaitsForTheErasureOfALateCopy(t *testing.T) {
 		t.Run(fmt.Sprintf("repeated only after the expiry, isUpgraded=%t", isUpgraded), func(t *testing.T) {
 			c := newClusterAtVersion2(t)
 			createDeepFork(c)
-			c.Fork("w", 2, "holder")
-			finishPurge(t, c, "w", 3)
-			plan, _ := applyPurge(t, c, "w", 3)
-			require.Nil(t, plan.Operation)
+			purgeAsRelease(t, c, "w", 3, c.Fork("w", 2, "holder"))
 			c.Fork("holder", 0, "copy")
 			if isUpgraded {
 				c.RaiseFormatVersion()
 			}
-			finishPurge(t, c, "holder", 0)
+			purgeAsRelease(t, c, "holder", 0)
+			c.RaiseFormatVersion()
 			requireErasureAfterExpiry(t, c, "copy")
 		})
 	}
@@ -284,9 +281,9 @@ func TestPurgeFindsItsWorkspaceAfterAnUndeletionOfThatName(t *testing.T) {
 	}
 }
 
-func TestPurgeTakesNoOlderTombstoneForAnUnpurgeableWorkspace(t *testing.T) {
+func TestPurgeTakesNoOlderTombstoneForAWorkspaceThatSharedAPack(t *testing.T) {
 	c := statetest.New(t)
-	c.Create("w")
+	olderID := c.Create("w")
 	expireWorkspace(c, "w")
 	delta := c.MoveToPack(statetest.NewDelta("secret=" + secret))
 	for _, name := range []string{"w", "holder"} {
@@ -294,6 +291,8 @@ func TestPurgeTakesNoOlderTombstoneForAnUnpurgeableWorkspace(t *testing.T) {
 		c.Commit(name, delta)
 	}
 	expireWorkspace(c, "w")
-	_, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "w", Delete: true})
-	require.True(t, apierror.HasCode(err, apierror.NotFound), err)
+	plan, result := applyPurge(t, c, "w", 0)
+	requireCode(t, "", result)
+	require.NotEqual(t, olderID, plan.WorkspaceId)
+	require.False(t, finishPurge(t, c, "w", 0).IsUnknownName)
 }

@@ -85,6 +85,8 @@ func TestPurgeListsAForkOfVersion1WithoutItsFirstGeneration(t *testing.T) {
 	_, err := gc.New(1, c, c, c).Collect(t.Context(), "fork")
 	require.NoError(t, err)
 	c.RaiseFormatVersion()
+	require.Contains(t, finishPurge(t, c, "w", 3).UnknownOrigins, "fork")
+	declareOrigins(t, c, &pb.NamedOrigin{Workspace: "fork", Source: "w"})
 	require.Equal(t, []string{"fork"}, finishPurge(t, c, "w", 3).Forks)
 	require.Empty(t, finishPurge(t, c, "fork", 0).Forks)
 }
@@ -185,6 +187,11 @@ func TestPurgeListsAForkOfVersion1ThatSharesNoPack(t *testing.T) {
 	_, err := gc.New(1, c, c, c).Collect(t.Context(), "")
 	require.NoError(t, err)
 	c.RaiseFormatVersion()
-	require.Equal(t, []string{"holder"}, finishPurge(t, c, "w", c.Commit("w", statetest.NewDelta("-secret"))).Forks)
+	head := c.Commit("w", statetest.NewDelta("-secret"))
+	require.Equal(t, []string{"earlier", "holder", "unrelated", "w"}, finishPurge(t, c, "w", head).UnknownOrigins)
+	declareOrigins(t, c, &pb.NamedOrigin{Workspace: "holder", Source: "w", Generation: 3}, &pb.NamedOrigin{Workspace: "earlier", Source: "w", Generation: 2})
+	holders := finishPurge(t, c, "w", head)
+	require.Empty(t, holders.UnknownOrigins)
+	require.Equal(t, []string{"earlier", "holder"}, holders.Forks)
 	require.Equal(t, []string{"earlier", "holder"}, finishPurge(t, c, "w", 0).Forks)
 }

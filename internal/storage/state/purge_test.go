@@ -1,7 +1,9 @@
 package state_test
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -29,17 +31,50 @@ func applyPurge(t *testing.T, c *statetest.Cluster, workspace string, before uin
 	return plan, c.Apply(statetest.NewCommand(plan.Operation))
 }
 
-// finishPurge returns the holders once no purge can advance.
+// finishPurge repeats a purge until that starts nothing and no erasure can advance, and returns the holders.
 func finishPurge(t *testing.T, c *statetest.Cluster, workspace string, before uint64) state.ContentHolders {
 	t.Helper()
-	plan, result := applyPurge(t, c, workspace, before)
-	requireCode(t, "", result)
+	for roundCount := 0; ; roundCount++ {
+		plan, result := applyPurge(t, c, workspace, before)
+		requireCode(t, "", result)
+		if roundCount > 0 && plan.Operation == nil {
+			holders, err := c.GetView().ListContentHolders(plan.WorkspaceId)
+			require.NoError(t, err)
+			return holders
+		}
+		require.Less(t, roundCount, 3, "each repeat starts the purge again")
+		finishErasures(t, c)
+	}
+}
+
+func finishErasures(t *testing.T, c *statetest.Cluster) {
+	t.Helper()
 	for range 3 { // Removing a fork starts the purge of its base again.
 		require.NoError(t, gc.New(1, c, c, c).FinishPurges(t.Context()))
 	}
-	holders, err := c.GetView().ListContentHolders(plan.WorkspaceId)
+}
+
+// purgeAsRelease applies the operation that release 53cc2b5 plans for a live workspace and the copies of its purged generations.
+func purgeAsRelease(t *testing.T, c *statetest.Cluster, workspace string, before uint64, holderIDs ...[]byte) {
+	t.Helper()
+	info, err := c.GetView().GetWorkspace(&pb.GetWorkspaceRequest{Workspace: workspace})
 	require.NoError(t, err)
-	return holders
+	operation := &pb.PurgeWorkspace{WorkspaceId: info.Id, Name: workspace, BeforeGeneration: cmp.Or(before, math.MaxUint64), PlannedIndex: c.GetIndex()}
+	for _, holderID := range holderIDs {
+		operation.Copies = append(operation.Copies, &pb.WorkspaceCopy{WorkspaceId: holderID, IsOfPurgedGeneration: true})
+	}
+	c.Accept(statetest.NewCommand(operation))
+	finishErasures(t, c)
+}
+
+// declareOrigins confirms origins, and the suggested ones of all other workspaces.
+func declareOrigins(t *testing.T, c *statetest.Cluster, origins ...*pb.NamedOrigin) {
+	t.Helper()
+	batches, _, err := c.GetView().PlanOrigins(&pb.DeclareOriginsRequest{Origins: origins})
+	require.NoError(t, err)
+	for _, batch := range batches {
+		c.Accept(statetest.NewCommand(batch))
+	}
 }
 
 // isSecretStored searches the records, and the packs of the catalog.
@@ -134,6 +169,7 @@ func TestPurgeCoversEveryKindOfFork(t *testing.T) {
 			}
 			earlyID, lateID := c.Fork("w", 2, "early"), c.Fork("w", 3, "late")
 			c.RaiseFormatVersion()
+			declareOrigins(t, c)
 			early, err := c.ReadTexts(earlyID, 0, 1)
 			require.NoError(t, err)
 			late, err := c.ReadTexts(lateID, 0, 1)
@@ -203,7 +239,7 @@ func TestPurgeOfAnExpiredWorkspaceNamesItsHolders(t *testing.T) {
 	}
 }
 
-func TestExpiredWorkspaceIsNotPurgedWithoutTheEvidenceForItsForks(t *testing.T) {
+func TestPurgeOfAnExpiredWorkspaceListsItsPossibleForks(t *testing.T) {
 	for name, createHolder := range map[string]func(c *statetest.Cluster){
 		"a fork of version 1": func(c *statetest.Cluster) {
 			c.Create("w")
@@ -214,18 +250,16 @@ func TestExpiredWorkspaceIsNotPurgedWithoutTheEvidenceForItsForks(t *testing.T) 
 		"a shared pack": func(c *statetest.Cluster) {
 			c.RaiseFormatVersion()
 			delta := c.MoveToPack(statetest.NewDelta("secret=" + secret))
-			for _, name := range []string{"w", "holder"} {
-				c.Create(name)
-				c.Commit(name, delta)
-			}
+			c.Create("w")
+			c.Commit("w", delta)
+			c.Accept(statetest.NewCommand(&pb.CreateWorkspace{Name: "holder", WorkspaceId: statetest.NewID(), Payload: &pb.Payload{Delta: delta}}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := statetest.NewAtVersion1(t)
 			createHolder(c)
 			expireWorkspace(c, "w")
-			_, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "w", Delete: true})
-			require.True(t, apierror.HasCode(err, apierror.NotFound), err)
+			require.Equal(t, []string{"holder"}, finishPurge(t, c, "w", 0).UnknownOrigins)
 		})
 	}
 }
@@ -275,12 +309,14 @@ func TestExecutorIsNamedUntilItReportsThePurge(t *testing.T) {
 	createWithSecret(c, "second")
 	first, second := finishPurge(t, c, "first", 3), finishPurge(t, c, "second", 0)
 	require.Len(t, first.Executors, 1)
-	c.Accept(statetest.NewCommand(&pb.RenewSession{Erasure: &pb.ErasureProgress{Index: second.StorageIndex, PendingIndexes: []uint64{first.StorageIndex}}}))
+	c.Accept(statetest.NewCommand(&pb.RenewSession{Erasure: &pb.ErasureProgress{
+		Counter: &pb.PurgeCounter{PurgeIndex: second.StorageIndex}, PendingIndexes: []uint64{first.StorageIndex},
+	}}))
 	require.Len(t, finishPurge(t, c, "first", 3).Executors, 1)
 	require.Empty(t, finishPurge(t, c, "second", 0).Executors)
 
 	listPurges := func(afterIndex uint64) *pb.ListPurgesResponse {
-		response, err := c.GetView().ListPurges(&pb.ListPurgesRequest{AfterIndex: afterIndex})
+		response, err := c.GetView().ListPurges(afterIndex)
 		require.NoError(t, err)
 		require.Equal(t, second.StorageIndex, response.LastIndex)
 		return response

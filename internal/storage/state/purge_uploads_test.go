@@ -1,7 +1,6 @@
 package state_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
-	"github.com/quillfern/snapws/test/expectedfailure"
 )
 
 // createWithAbortedStage creates "w", which has the secret only from a staged commit that conflicted.
@@ -30,14 +28,29 @@ func createWithAbortedStage(t *testing.T, c *statetest.Cluster) id.Workspace {
 }
 
 func TestPurgeOfAForkErasesTheAbortedStageOfItsSource(t *testing.T) {
-	for name, newID := range map[string]func(id.Workspace) id.Workspace{
-		"upload source": id.NewWithUploadSource,
-		"origin":        func(sourceID id.Workspace) id.Workspace { return id.NewWithOrigin(sourceID, 1) },
+	for name, createFork := range map[string]func(*testing.T, *statetest.Cluster, id.Workspace){
+		"recorded source": func(_ *testing.T, c *statetest.Cluster, sourceID id.Workspace) {
+			commitSecretToFork(c, "fork", sourceID.Bytes(), 1)
+		},
+		"fork of an expired fork": func(_ *testing.T, c *statetest.Cluster, sourceID id.Workspace) {
+			commitSecretToFork(c, "middle", sourceID.Bytes(), 1)
+			c.Fork("middle", 0, "fork")
+			c.Accept(statetest.NewCommand(&pb.SetTag{Workspace: "w", Name: "first", Generation: 1}))
+			expireWorkspace(c, "middle")
+		},
+		"upload source in the ID": func(t *testing.T, c *statetest.Cluster, sourceID id.Workspace) {
+			importSecret(c, "fork", encodeOrigin(^id.HashOrigin(sourceID.Bytes())))
+			declareOrigins(t, c)
+		},
+		"origin in the ID": func(t *testing.T, c *statetest.Cluster, sourceID id.Workspace) {
+			importSecret(c, "fork", encodeOrigin(id.HashOrigin(sourceID.Bytes())|1))
+			declareOrigins(t, c)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := statetest.New(t)
 			sourceID := createWithAbortedStage(t, c)
-			importSecret(c, "fork", newID(sourceID))
+			createFork(t, c, sourceID)
 			require.Empty(t, finishPurge(t, c, "fork", 0).Forks)
 			require.False(t, isSecretStored(t, c))
 			texts, err := c.ReadTexts(sourceID.Bytes(), 0, 0)
@@ -50,22 +63,20 @@ func TestPurgeOfAForkErasesTheAbortedStageOfItsSource(t *testing.T) {
 
 func TestPurgeOfAnUploadSourceDoesNotListTheFork(t *testing.T) {
 	c := statetest.New(t)
-	importSecret(c, "fork", id.NewWithUploadSource(id.Workspace(c.Create("w"))))
+	importSecret(c, "fork", encodeOrigin(^id.HashOrigin(c.Create("w"))))
+	declareOrigins(t, c)
 	require.Empty(t, finishPurge(t, c, "w", 0).Forks)
 }
 
-func TestPurgeOfAnEarlierForkLeavesTheAbortedStageOfItsSource(t *testing.T) {
+func TestPurgeOfAForkOfUnknownOriginWaitsForItsSource(t *testing.T) {
 	c := statetest.New(t)
 	createWithAbortedStage(t, c)
 	importSecret(c, "fork", id.New[id.Workspace]())
-	require.Empty(t, finishPurge(t, c, "fork", 0).Forks)
-	expectedfailure.Run(t, "purge-of-a-fork-leaves-source-uploads", `^the source stores the secret`, func() error {
-		if isSecretStored(t, c) {
-			return errors.New("the source stores the secret")
-		}
-		return nil
-	})
-	finishPurge(t, c, "w", 1)
+	require.Equal(t, []string{"fork"}, finishPurge(t, c, "fork", 0).UnknownOrigins)
+	require.True(t, isSecretStored(t, c))
+
+	declareOrigins(t, c, &pb.NamedOrigin{Workspace: "fork", Source: "w"})
+	require.Empty(t, finishPurge(t, c, "fork", 0).UnknownOrigins)
 	require.False(t, isSecretStored(t, c))
 }
 
@@ -75,9 +86,10 @@ func TestPurgeOfAForkKeepsTheHoldersOfItsSource(t *testing.T) {
 	sourceID := id.Workspace(createWithSecret(c, "w"))
 	c.Fork("w", 2, "holder")
 	c.RaiseFormatVersion()
+	declareOrigins(t, c)
 	require.Equal(t, []string{"holder"}, finishPurge(t, c, "w", 3).Forks)
 	c.Advance(60 * 24 * time.Hour)
-	importSecret(c, "fork", id.NewWithUploadSource(sourceID))
+	commitSecretToFork(c, "fork", sourceID.Bytes(), 3)
 	finishPurge(t, c, "fork", 0)
 	require.Equal(t, []string{"holder"}, finishPurge(t, c, "w", 3).Forks)
 }

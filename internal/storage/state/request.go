@@ -2,11 +2,11 @@ package state
 
 import (
 	"bytes"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
@@ -41,7 +41,7 @@ func isRecorded(command *pb.Command) bool {
 	case *pb.Command_Commit, *pb.Command_CreateWorkspace, *pb.Command_ForkWorkspace, *pb.Command_SetTag,
 		*pb.Command_DeleteWorkspace, *pb.Command_UndeleteWorkspace, *pb.Command_SetRules,
 		*pb.Command_CreateCheckpoint, *pb.Command_DeleteCheckpoint, *pb.Command_SetMaxBytes, *pb.Command_PurgeWorkspace,
-		*pb.Command_UpdatePack, *pb.Command_CompactWorkspace:
+		*pb.Command_SetQuota, *pb.Command_UpdateLabels, *pb.Command_UpdateConfiguration, *pb.Command_UpdatePack, *pb.Command_CompactWorkspace:
 		return true
 	default:
 		return false
@@ -53,7 +53,7 @@ func (t *transaction) execute(r request) *pb.Result {
 	if err := validateEnvelope(r.Command); err != nil {
 		return newRefusal(err)
 	}
-	if !isRecorded(r.Command) {
+	if !isRecorded(r.Command) || r.GetUpdateConfiguration() != nil && !t.isActive(format.StateVersion4) { // An older replica records no unknown operation.
 		return t.runAtomically(r)
 	}
 	hash := r.computeOperationHash()
@@ -61,7 +61,7 @@ func (t *transaction) execute(r request) *pb.Result {
 		if !bytes.Equal(record.OperationHash, hash) {
 			return newRefusal(apierror.New(apierror.InvalidArgument, "request ID %x was already used for another operation", r.RequestId))
 		}
-		return t.decodeResult(record.Result)
+		return t.readResult(r, record)
 	}
 	// A request that a stage is still working on has no result yet, and may outlast the window.
 	if t.isOutsideRequestWindow(r) && !bytes.Equal(t.getOwnStage(r, getStageID(r.Command)).GetRequestId(), r.RequestId) {
@@ -74,8 +74,7 @@ func (t *transaction) execute(r request) *pb.Result {
 	} else if result = t.runAtomically(r); result.InProgress {
 		return result
 	}
-	t.setRecord(makeKey(tableResult, r.RequestId), &pb.ResultRecord{OperationHash: hash, Result: t.encodeResult(result)})
-	t.startResultTimer(r)
+	t.recordResult(r, hash, result)
 	t.recordKeyedResult(r, result)
 	t.flush()
 	return result
@@ -94,9 +93,21 @@ func (t *transaction) runAtomically(r request) *pb.Result {
 		t.discard()
 		t.abandonStage(r)
 		result = newRefusal(err)
+	} else if commit := r.GetCommit(); commit.GetIsDryRun() && !result.InProgress && t.isActive(format.StateVersion4) {
+		t.discard()
+		t.abandonStage(r)
+		result = &pb.Result{Omissions: result.Omissions, Generation: t.describeHead(commit.WorkspaceId)}
 	}
 	t.flush()
 	return result
+}
+
+// describeHead returns nil if the workspace does not exist.
+func (s *store) describeHead(workspaceID []byte) *pb.GenerationInfo {
+	if workspace := s.getWorkspace(workspaceID); workspace != nil {
+		return s.getGeneration(workspace, workspace.Head).GetInfo()
+	}
+	return nil
 }
 
 func (t *transaction) isOutsideRequestWindow(r request) bool {
@@ -105,25 +116,4 @@ func (t *transaction) isOutsideRequestWindow(r request) bool {
 
 func newRequestExpired(r request) error {
 	return apierror.New(apierror.RequestExpired, "request %x, issued at log clock %d, is too old to be applied", r.RequestId, r.IssuedClock)
-}
-
-func (t *transaction) startResultTimer(r request) {
-	var owner []byte // Storage nodes acknowledge nothing.
-	if r.GetUpdatePack() == nil && r.GetCompactWorkspace() == nil {
-		owner = append(encodeNumber(t.global.Index), r.Session...)
-	}
-	t.startTimer(timerResult, max(t.global.Clock, clampDuration(r.IssuedClock)), r.RequestId, owner)
-}
-
-// pruneResult removes a result that is old enough, unless its session may still ask for it.
-func (t *transaction) pruneResult(requestID, owner []byte) {
-	if len(owner) > 0 && !t.isRevoked(string(owner[8:])) {
-		acknowledgement := getRecord[pb.AcknowledgementRecord](&t.store, makeKey(tableAcknowledgement, owner[8:]))
-		isUnresolved := slices.ContainsFunc(acknowledgement.GetUnresolvedIds(), func(other []byte) bool { return bytes.Equal(other, requestID) })
-		if isUnresolved || acknowledgement.GetObservedIndex() < decodeNumber(owner) {
-			t.startTimer(timerResult, t.global.Clock, requestID, bytes.Clone(owner))
-			return
-		}
-	}
-	t.delete(makeKey(tableResult, requestID))
 }

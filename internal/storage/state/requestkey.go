@@ -36,18 +36,15 @@ func listScopedKeys(command *pb.Command) [][]byte {
 // findKeyedResult returns the answer to a command whose request_key was used before, or nil.
 // That is the first result, or a refusal if that result would be untrue for this command.
 func (s *store) findKeyedResult(global *pb.GlobalRecord, command *pb.Command) *pb.Result {
-	keys, isChecked := listScopedKeys(command), global.FormatVersion >= format.StateVersion2
-	for index, key := range keys {
+	for index, key := range listScopedKeys(command) {
 		isOwnScope := index == 0
 		encoded := s.get(key)
-		if encoded == nil || !isOwnScope && !isChecked {
+		if encoded == nil {
 			continue
 		}
 		first := s.decodeResult(encoded)
-		if isChecked {
-			if err := s.checkRepeat(command, first, isOwnScope); err != nil {
-				first = newRefusal(err)
-			}
+		if err := s.checkRepeat(command, first, isOwnScope); err != nil {
+			first = newRefusal(err)
 		}
 		first.Replayed = true
 		return first
@@ -83,12 +80,10 @@ func (t *transaction) recordKeyedResult(r request, result *pb.Result) {
 	if keys == nil || result.Replayed || !t.isFinalForKey(r.Command, result) {
 		return
 	}
-	if t.isActive(format.StateVersion2) {
-		result = proto.CloneOf(result)
-		result.RequestDescription = r.RequestDescription
-	}
+	result = proto.CloneOf(result)
+	result.RequestDescription = r.RequestDescription
 	// A commit without changes checks no precondition, and may take the key for a request that has some.
-	if t.isActive(format.StateVersion3) && len(r.RequestArguments) <= format.MaxRequestArguments && r.GetCommit().GetUnchangedGeneration() == 0 {
+	if len(r.RequestArguments) <= format.MaxRequestArguments && r.GetCommit().GetUnchangedGeneration() == 0 {
 		result.RequestArguments = r.RequestArguments
 	}
 	t.set(keys[0], t.encodeResult(result))
@@ -99,7 +94,10 @@ func (t *transaction) recordKeyedResult(r request, result *pb.Result) {
 // Since version 2 that is each refusal of a commit except a conflict: the others concern one mount or one moment, as base_expired does.
 func (t *transaction) isFinalForKey(command *pb.Command, result *pb.Result) bool {
 	code := apierror.Code(result.Error.GetCode())
-	if result.Error != nil && command.GetCommit() != nil && code != apierror.Conflict && t.isActive(format.StateVersion2) {
+	if result.Error != nil && command.GetCommit() != nil && code != apierror.Conflict {
+		return false
+	}
+	if code == apierror.LimitExceeded && t.isActive(format.StateVersion4) { // A quota can have room later.
 		return false
 	}
 	return result.Error == nil || !command.GetCommit().GetProvisional() && !code.IsRetryable() && code != apierror.UploadExpired

@@ -3,8 +3,6 @@ package state
 import (
 	"time"
 
-	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -16,9 +14,6 @@ const (
 )
 
 func (t *transaction) markReserved(mark *pb.MarkReserved) (*pb.Result, error) {
-	if !t.isActive(format.StateVersion3) {
-		return nil, apierror.New(apierror.InvalidArgument, "marking a workspace as reserved needs format version %d", format.StateVersion3)
-	}
 	if _, err := t.findWorkspaceByID(mark.WorkspaceId); err != nil {
 		return nil, err
 	}

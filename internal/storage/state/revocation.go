@@ -13,11 +13,11 @@ import (
 )
 
 // An identity is revoked by name, for good. Since version 3 a removed member is revoked by its qualified name instead, so that
-// another node can take its name. Only the transport enforces that. The keys include the cluster's ID, because a cluster that is restored
-// from a backup has another CA, whose names are other identities.
+// another node can take its name. Only the transport enforces that. The keys include the deployment's ID, because a backup
+// can be restored under another CA, whose names are other identities.
 
 func makeRevocationKey(clusterID, name string) []byte {
-	return makeKey(tableRevocation, []byte(clusterID), separator, []byte(name))
+	return makeKey(tableRevocation, []byte(format.GetDeploymentID(clusterID)), separator, []byte(name))
 }
 
 func (t *transaction) isRevoked(name string) bool {
@@ -28,7 +28,7 @@ func (t *transaction) addRevocation(name string) {
 	if !t.isRevoked(name) {
 		t.set(makeRevocationKey(t.membership.GetClusterId(), name), nil)
 		t.global.HasRevocations = true
-		t.set(makeKey(tableRevocation, []byte(t.membership.GetClusterId())), encodeNumber(t.global.Index))
+		t.set(makeKey(tableRevocation, []byte(format.GetDeploymentID(t.membership.GetClusterId()))), encodeNumber(t.global.Index))
 	}
 }
 
@@ -41,14 +41,14 @@ func (t *transaction) listMemberNames() (names []string) {
 
 // revokeIdentity also releases the session's mounts and stages, and then forgets the session.
 func (t *transaction) revokeIdentity(revocation *pb.RevokeIdentity) (*pb.Result, error) {
-	name := revocation.Name
-	if !t.isActive(format.StateVersion2) {
-		return nil, apierror.New(apierror.InvalidArgument, "revoking an identity needs format version %d", format.StateVersion2)
+	name, plainName := revocation.Name, revocation.Name
+	if t.isActive(format.StateVersion4) {
+		plainName, _, _ = strings.Cut(name, "#")
 	}
-	if err := manifest.ValidateName("node", name); err != nil {
+	if err := manifest.ValidateName("node", plainName); err != nil {
 		return nil, err
 	}
-	if slices.Contains(t.listMemberNames(), name) {
+	if slices.Contains(t.listMemberNames(), plainName) {
 		return nil, apierror.New(apierror.InvalidArgument, "%q is a member of the storage cluster; use cluster remove, which also revokes it", name)
 	}
 	t.addRevocation(name)
@@ -67,7 +67,7 @@ func (t *transaction) revokeRemovedMembers() {
 	if !t.isActive(format.StateVersion2) {
 		return
 	}
-	key, names := makeKey(tableMemberNames, []byte(t.membership.GetClusterId())), t.listMemberNames()
+	key, names := makeKey(tableMemberNames, []byte(format.GetDeploymentID(t.membership.GetClusterId()))), t.listMemberNames()
 	entries := slices.Clone(names)
 	if t.isActive(format.StateVersion3) {
 		for index, member := range t.membership.GetMembers() {
@@ -93,7 +93,7 @@ func (t *transaction) revokeRemovedMembers() {
 // ListRevokedNames returns the log index of the cluster's last revocation and, if that is above knownIndex, all revoked names.
 func (v *View) ListRevokedNames(clusterID string, knownIndex uint64) (index uint64, names []string, err error) {
 	defer catchFailure(&err)
-	if index = decodeNumber(v.get(makeKey(tableRevocation, []byte(clusterID)))); index <= knownIndex {
+	if index = decodeNumber(v.get(makeKey(tableRevocation, []byte(format.GetDeploymentID(clusterID))))); index <= knownIndex {
 		return index, nil, nil
 	}
 	for name := range v.scan(makeRevocationKey(clusterID, ""), nil) {

@@ -66,7 +66,7 @@ type row struct {
 func (r row) getKind() manifest.Kind { return manifest.Kind(r.GetEntry().GetKind()) }
 
 func (r row) hasSameEntry(other row) bool {
-	return r.getKind() == other.getKind() && (r.getKind() == manifest.Absent || proto.Equal(r.Entry, other.Entry))
+	return r.getKind() == other.getKind() && (r.getKind() == manifest.Absent || hasSameContent(r.Entry, other.Entry) && proto.Equal(r.Entry, other.Entry))
 }
 
 // getEntry returns the row's entry with its path, also for a tombstone.

@@ -41,8 +41,6 @@ type script struct {
 	*statetest.Cluster
 	workspaceIDs map[string][]byte
 	mounts       map[string]*scriptMount
-	// isGuarded makes commits pass GuardVersion1Commit, as on a leader.
-	isGuarded bool
 }
 
 type scriptMount struct {
@@ -164,7 +162,7 @@ func (s *script) runCommand(verb, name string, arguments []string, options map[s
 	case "close":
 		return s.apply(name, &pb.CloseMounts{MountIds: [][]byte{mount.ID}})
 	case "commit":
-		return s.stepCommit(s.newCommit(name, &pb.Payload{Delta: s.buildDelta(arguments, options)}, options))
+		return s.Step(s.newCommit(name, &pb.Payload{Delta: s.buildDelta(arguments, options)}, options))
 	case "stage":
 		if mount.stage == nil || mount.command != nil {
 			mount.stage, mount.command = &pb.Payload{StageId: statetest.NewID()}, nil
@@ -178,9 +176,9 @@ func (s *script) runCommand(verb, name string, arguments []string, options map[s
 		if mount.command == nil {
 			s.newCommit(name, mount.stage, options)
 		}
-		result := s.stepCommit(mount.command)
+		result := s.Step(mount.command)
 		for verb == "finish" && result.InProgress {
-			result = s.stepCommit(mount.command)
+			result = s.Step(mount.command)
 		}
 		return result
 	case "abort":
@@ -331,6 +329,7 @@ func TestFormatVersion1StaysReadable(t *testing.T) {
 		require.NoError(t, s.DB.Set([]byte(key), []byte(value), pebble.NoSync))
 	}
 	s.Restart()
+	s.RaiseFormatVersion()
 	s.runLines(`
 		log w => 3 2:t 1
 		mount old w +at:1 => 1

@@ -194,7 +194,14 @@ func (t *transaction) openMount(r request, open *pb.OpenMount) (*pb.Result, erro
 	if t.isOutsideRequestWindow(r) || r.IssuedClock < t.getSession(r.Session).ExpiredClock {
 		return nil, newRequestExpired(r)
 	}
+	if len(workspace.Rules.GetTrackReads()) > 0 && !open.KnowsTrackedReads && t.isActive(format.StateVersion4) {
+		return nil, apierror.New(apierror.InvalidArgument, "workspace %q has the rule track_reads, which this executor would ignore: upgrade it", workspace.Name)
+	}
 	checkpoint, err := t.findResumedCheckpoint(workspace, open)
+	if err != nil {
+		return nil, err
+	}
+	forkMerges, err := t.listForkMerges(workspace, open.MergedForkId)
 	if err != nil {
 		return nil, err
 	}
@@ -205,13 +212,19 @@ func (t *transaction) openMount(r request, open *pb.OpenMount) (*pb.Result, erro
 	if err != nil {
 		return nil, err
 	}
-	if t.get(makeHoldingKey(r.Session, open.MountId)) != nil {
+	if t.getStage(open.MountId) != nil && t.get(makeHoldingKey(r.Session, open.MountId)) != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "mount ID %x is already in use", open.MountId)
 	}
 	mount := &pb.MountRecord{
 		Id: open.MountId, Writer: t.global.Index, Session: r.Session, WorkspaceId: workspace.Id,
 		Generation: generation.Info.Generation, SourceGeneration: cmp.Or(checkpoint.GetRebasedGeneration(), open.SourceGeneration), OpenedNs: r.WallTimeNs,
-		Labels: open.Labels, Inherited: checkpoint.GetInherited(), OriginIds: t.listOriginIDs(r, workspace, open.ReplacedMountId),
+		Labels: open.Labels, Inherited: append(forkMerges, checkpoint.GetInherited()...), OriginIds: t.listOriginIDs(r, workspace, open.ReplacedMountId),
+	}
+	if t.isActive(format.StateVersion4) {
+		mount.PublicMountId = open.PublicMountId
+		if err := checkLimit("the length of public_mount_id", len(mount.PublicMountId), maxTextBytes); err != nil {
+			return nil, err
+		}
 	}
 	t.setRecord(makeKey(tableMount, mount.Id), mount)
 	t.addHolding(r.Session, mount.Id)
@@ -222,7 +235,7 @@ func (t *transaction) openMount(r request, open *pb.OpenMount) (*pb.Result, erro
 
 // listOriginIDs returns the origin_ids of a mount that replaces another. Further rebases keep the list as it is.
 func (t *transaction) listOriginIDs(r request, workspace *pb.WorkspaceRecord, replacedID []byte) [][]byte {
-	if len(replacedID) == 0 || !t.isActive(format.StateVersion2) {
+	if len(replacedID) == 0 {
 		return nil
 	}
 	replaced, err := t.findOwnMount(r, replacedID, workspace.Id)
@@ -271,10 +284,47 @@ func (t *transaction) addMountPins(workspace *pb.WorkspaceRecord, mount *pb.Moun
 	for _, originID := range mount.OriginIds {
 		t.addCommitPins(workspace, originID, delta)
 	}
+	for _, generation := range mount.RebasedGenerations {
+		t.addPin(workspace, generation, delta)
+	}
 	if mount.SourceGeneration != 0 {
 		t.addPin(workspace, mount.SourceGeneration, delta)
 	}
+	if workspace.IsCounted {
+		t.saveCountedWorkspace(workspace) // Pins change no usage.
+	} else {
+		t.saveWorkspace(workspace)
+	}
+}
+
+// pinRebasedGenerations keeps the common ancestors of a live-rebased mount's later merges, which its checkpoints need too.
+// It releases no generation above next_generation, so a delayed duplicate cannot undo a later command.
+func (t *transaction) pinRebasedGenerations(r request, pin *pb.PinRebasedGenerations) (*pb.Result, error) {
+	if !t.isActive(format.StateVersion4) {
+		return nil, apierror.New(apierror.InvalidArgument, "the pin of a live rebase needs format version %d", format.StateVersion4)
+	}
+	mount, err := t.findOwnMount(r, pin.MountId, pin.WorkspaceId)
+	if err != nil {
+		return nil, err
+	}
+	workspace := t.getWorkspace(mount.WorkspaceId)
+	next, err := t.findGeneration(workspace, pin.NextGeneration)
+	if err != nil {
+		return nil, err
+	}
+	pinned := []uint64{next.Info.Generation}
+	t.addPin(workspace, pinned[0], 1)
+	for _, generation := range mount.RebasedGenerations {
+		if generation > pinned[0] || generation == pin.CurrentGeneration && generation != pinned[0] {
+			pinned = append(pinned, generation)
+		} else {
+			t.addPin(workspace, generation, -1)
+		}
+	}
+	mount.RebasedGenerations = pinned
+	t.setRecord(makeKey(tableMount, mount.Id), mount)
 	t.saveWorkspace(workspace)
+	return &pb.Result{}, nil
 }
 
 func makePinKey(workspace *pb.WorkspaceRecord, generation uint64) []byte {

@@ -40,14 +40,3 @@ func (s *store) hasWorkspaces() bool {
 	}
 	return false
 }
-
-// NewTick returns the Tick of a leader with the settings own, which has polled others.
-// Version 1 takes the Tick's two settings as they are and knows nothing of other voters, so there they do not fall.
-func (v *View) NewTick(own *pb.MemberSettings, others []*pb.MemberSettings) (_ *pb.Tick, err error) {
-	defer catchFailure(&err)
-	tick := &pb.Tick{RetentionNs: own.RetentionNs, LeaseTtlNs: own.LeaseTtlNs, MemberSettings: append(slices.Clone(others), own)}
-	if global := v.getGlobal(); global.FormatVersion < format.StateVersion2 && v.hasWorkspaces() {
-		tick.RetentionNs, tick.LeaseTtlNs = max(tick.RetentionNs, global.RetentionNs), max(tick.LeaseTtlNs, global.LeaseTtlNs)
-	}
-	return tick, nil
-}

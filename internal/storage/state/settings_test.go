@@ -11,21 +11,18 @@ import (
 )
 
 func TestLargestSettingsOfTheVotersApply(t *testing.T) {
-	c := statetest.NewAtVersion1(t)
+	c := statetest.New(t)
 	// tick is a leader's Tick, and returns the retention and the lease TTL after it, in hours.
 	tick := func(memberID uint64, retentionHours, leaseHours int64) [2]int64 {
 		hour := int64(time.Hour)
-		tick, err := c.GetView().NewTick(&pb.MemberSettings{MemberId: memberID, RetentionNs: retentionHours * hour, LeaseTtlNs: leaseHours * hour}, nil)
-		require.NoError(t, err)
-		c.Accept(statetest.NewCommand(tick))
+		settings := &pb.MemberSettings{MemberId: memberID, RetentionNs: retentionHours * hour, LeaseTtlNs: leaseHours * hour}
+		c.Accept(statetest.NewCommand(&pb.Tick{MemberSettings: []*pb.MemberSettings{settings}}))
 		global, err := c.GetView().GetGlobal()
 		require.NoError(t, err)
 		return [2]int64{global.RetentionNs / hour, global.LeaseTtlNs / hour}
 	}
 	require.Equal(t, [2]int64{9, 9}, tick(1, 9, 9), "an empty cluster takes the first leader's settings")
 	c.Create("w")
-	require.Equal(t, [2]int64{9, 9}, tick(2, 1, 1), "version 1 never lowers them")
-	c.RaiseFormatVersion()
 	require.Equal(t, [2]int64{9, 9}, tick(2, 1, 1))
 	require.Equal(t, [2]int64{9, 9}, tick(1, 5, 2), "member 3 has never reported")
 	require.Equal(t, [2]int64{5, 4}, tick(3, 3, 4))

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -129,7 +128,7 @@ func (t *transaction) abortStage(stage *pb.StageRecord) {
 		t.deletePrefix(makeKey(tableBatch, stage.Id))
 	}
 	if workspace != nil {
-		if stage.PreparedBatchCount > 0 && t.isActive(format.StateVersion2) {
+		if stage.PreparedBatchCount > 0 {
 			getDebt(workspace).AbortedStageCount++
 		}
 		t.noteGarbage(workspace, t.getRetentionStart())
@@ -168,12 +167,14 @@ func (t *transaction) stageDelta(r request, batch *pb.StageDelta) (*pb.Result, e
 	if err != nil {
 		return nil, err
 	}
-	if stage.Parent != nil && (!t.copyLayers(workspace, stage, stage.Parent) || !t.countInheritedChildren(workspace, batch.Delta.GetChanges(), nil)) {
+	rows := t.openRows(workspace)
+	defer rows.close()
+	if stage.Parent != nil && (!t.copyLayers(workspace, stage, stage.Parent) || !t.countInheritedChildren(rows, batch.Delta.GetChanges(), nil)) {
 		t.saveStage(stage)
 		t.saveWorkspace(workspace)
 		return &pb.Result{InProgress: true}, nil
 	}
-	if err := t.storeChunks(workspace, batch.Delta); err != nil {
+	if err := t.storeChunks(workspace, batch.Delta, stage.Progress); err != nil {
 		return nil, err
 	}
 	for _, pack := range batch.Delta.GetPacks() {
@@ -198,7 +199,7 @@ func (t *transaction) stageDelta(r request, batch *pb.StageDelta) (*pb.Result, e
 	err = t.countEarlyBatches(stage)
 	t.saveStage(stage)
 	t.saveWorkspace(workspace)
-	return &pb.Result{}, err
+	return &pb.Result{}, cmp.Or(err, t.checkCommitQuotas(workspace, stage.Progress))
 }
 
 func makeBatchKey(stage *pb.StageRecord, batchIndex uint32) []byte {
@@ -227,7 +228,7 @@ func (t *transaction) findOrOpenStage(r request, batch *pb.StageDelta) (stage *p
 	}
 	stage.MountId = batch.MountId
 	t.addHolding(r.Session, stage.Id)
-	if len(batch.ParentId) > 0 && t.isActive(format.StateVersion2) {
+	if len(batch.ParentId) > 0 {
 		err = t.setStageParent(workspace, stage, batch)
 	}
 	return stage, workspace, err
@@ -303,14 +304,14 @@ func (t *transaction) commitStage(r request, workspace *pb.WorkspaceRecord, moun
 func (t *transaction) prepareBatch(r request, workspace *pb.WorkspaceRecord, mount *pb.MountRecord, stage *pb.StageRecord) (*pb.Result, error) {
 	batchKey := makeBatchKey(stage, stage.PreparedBatchCount)
 	delta := decodeRecord[pb.Delta](t.get(batchKey))
-	if !t.countInheritedChildren(workspace, delta.Changes, stage.Progress.RemovedDirectories) {
+	e := t.openEditor(workspace, mount, stage.Progress)
+	defer e.close()
+	if !t.countInheritedChildren(e.rows, delta.Changes, stage.Progress.RemovedDirectories) {
 		t.saveStage(stage)
 		return &pb.Result{InProgress: true}, nil
 	}
 	entries, err := parseChanges(delta.Changes, "")
 	abortOnError(err)
-	e := t.openEditor(workspace, mount, stage.Progress)
-	defer e.close()
 	e.stageNumber = stage.Number
 	if err := e.readConcurrency(r.GetCommit()); err != nil {
 		return nil, err
@@ -322,6 +323,7 @@ func (t *transaction) prepareBatch(r request, workspace *pb.WorkspaceRecord, mou
 		return nil, e.buildConflictError()
 	}
 	t.delete(batchKey)
+	t.saveMetadataBytes(workspace)
 	t.set(makeKey(tableChangeList, workspace.Id, encodeNumber(stage.Number), encodeNumber(uint64(stage.PreparedBatchCount))), e.changedPaths)
 	if stage.PreparedBatchCount++; stage.PreparedBatchCount < stage.BatchCount {
 		e.saveBatch()

@@ -8,15 +8,11 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 )
-
-// maxCachedRecordBytes bounds the key and value of a cached record.
-const maxCachedRecordBytes = 1024
 
 // maxReusedWrites bounds the map of pending writes that is kept, because clearing a map costs its capacity.
 const maxReusedWrites = 24
@@ -49,10 +45,11 @@ type accessCounts struct{ reads, writes int }
 type store struct {
 	reader pebble.Reader
 	counts *accessCounts
-	// pending and cache are set only during apply. In both, a nil value is a missing key.
+	// pending, cache and prefetcher are set only during apply. A nil value in pending is a deletion.
 	// Point reads see pending writes, and iterators do not.
-	pending map[string][]byte
-	cache   *simplelru.LRU[string, []byte]
+	pending    map[string][]byte
+	cache      *recordCache
+	prefetcher *prefetcher
 }
 
 // get returns the value of key, which the caller must not modify, or nil.
@@ -61,30 +58,30 @@ func (s *store) get(key []byte) []byte {
 	if value, ok := s.pending[string(key)]; ok {
 		return value
 	}
-	isCached := s.cache != nil && table(key[1]).isCached()
-	if isCached {
-		if value, ok := s.cache.Get(string(key)); ok {
+	if s.cache != nil {
+		if value, isKnown := s.cache.get(key); isKnown {
 			return value
 		}
 	}
-	value, closer, err := s.reader.Get(key)
-	if !errors.Is(err, pebble.ErrNotFound) {
-		abortOnError(err)
-		value = append([]byte{}, value...)
-		abortOnError(closer.Close())
+	value, isPrefetched := s.prefetcher.get(key)
+	if !isPrefetched {
+		value = s.read(key)
 	}
-	if isCached {
-		s.updateCache(string(key), value)
+	if s.cache != nil {
+		s.cache.recordRead(key, value)
 	}
 	return value
 }
 
-func (s *store) updateCache(key string, value []byte) {
-	if len(key)+len(value) <= maxCachedRecordBytes {
-		s.cache.Add(key, value)
-	} else {
-		s.cache.Remove(key)
+func (s *store) read(key []byte) []byte {
+	value, closer, err := s.reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
 	}
+	abortOnError(err)
+	value = append([]byte{}, value...)
+	abortOnError(closer.Close())
+	return value
 }
 
 type messagePointer[T any] interface {
@@ -122,6 +119,13 @@ func (s *store) openIterator(lower, upper []byte) *pebble.Iterator {
 	iterator, err := s.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	abortOnError(err)
 	return iterator
+}
+
+// mayHaveKey is false only if get would return nil. iterator must cover key, and be newer than the last flush.
+func (s *store) mayHaveKey(iterator *pebble.Iterator, key []byte) bool {
+	isStored := iterator.SeekGE(key) && bytes.Equal(iterator.Key(), key)
+	abortOnError(iterator.Error())
+	return isStored || s.pending[string(key)] != nil
 }
 
 // closeIterator also reports the error that ended an iteration early.
@@ -173,7 +177,7 @@ type transaction struct {
 	membership *pb.Membership
 	// global has the entry's index and clock.
 	global *pb.GlobalRecord
-	// rowWrites holds the writes to tableRow, which has no point reads. Pebble inserts them
+	// rowWrites holds the writes to tableRow, whose point reads do not see them. Pebble inserts them
 	// several times faster in their own order, which is path order, than in that of a map.
 	rowWrites *pebble.Batch
 	// clearedPrefixes are deleted after the pending writes.
@@ -206,21 +210,20 @@ func (t *transaction) deletePrefix(prefix []byte) {
 func (t *transaction) flush() {
 	t.counts.writes += len(t.pending) + int(t.rowWrites.Count()) + len(t.clearedPrefixes)
 	abortOnError(t.batch.Apply(t.rowWrites, nil))
-	for key, value := range t.pending {
-		if value == nil {
-			abortOnError(t.batch.Delete([]byte(key), nil))
+	var key []byte
+	for keyText, value := range t.pending {
+		if key = append(key[:0], keyText...); value == nil {
+			abortOnError(t.batch.Delete(key, nil))
 		} else {
-			abortOnError(t.batch.Set([]byte(key), value, nil))
+			abortOnError(t.batch.Set(key, value, nil))
 		}
-		if table(key[1]).isCached() {
-			t.updateCache(key, value)
-		}
+		t.cache.recordWrite(key, value)
+		t.prefetcher.recordWrite(key)
 	}
 	for _, prefix := range t.clearedPrefixes {
+		t.cache.evictPrefix(t.batch, prefix)
+		t.prefetcher.recordPrefixDeletion()
 		abortOnError(t.batch.DeleteRange(prefix, getPrefixEnd(prefix), nil))
-		if table(prefix[1]).isCached() {
-			t.cache.Purge()
-		}
 	}
 	t.discard()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -29,6 +30,8 @@ type timerKind byte
 
 const (
 	timerResult           timerKind = 'r' // request -> the result's log index and session, if it needs an acknowledgement
+	timerShortResult      timerKind = 'q' // like timerResult, for a result that only the request window needs
+	timerInlineAge        timerKind = 'a' // workspace
 	timerRequestKey       timerKind = 'k' // a key of tableRequestKey
 	timerDroppedLayout    timerKind = 'l' // layout
 	timerStage            timerKind = 's' // stage -> stage number
@@ -43,6 +46,7 @@ const (
 	// These timers have the duration 0, and start at their deadline.
 	timerCheckpoint timerKind = 'c' // checkpoint
 	timerForkExpiry timerKind = 'e' // workspace
+	timerAncestry   timerKind = 'o' // workspace
 )
 
 func (t *transaction) startTimer(kind timerKind, clock int64, subject, value []byte) {
@@ -58,13 +62,18 @@ func (t *transaction) applyTick(r request, tick *pb.Tick) *pb.Result {
 	}
 	t.revokeRemovedMembers()
 	result := &pb.Result{InProgress: t.expireSessions()}
+	result.InProgress = t.migrateAncestry() || result.InProgress
 	fire := func(kind timerKind, duration int64, handle func(subject, value []byte, budget *workBudget)) {
 		t.flush() // The scan must see the timers that earlier handlers started.
 		result.InProgress = t.fireTimers(kind, duration, handle) || result.InProgress
 	}
 	// One more than the window, so that a request is refused from the moment when its result can be gone.
 	resultDuration := max(t.global.RetentionNs, int64(RequestWindow)+1)
-	fire(timerResult, resultDuration, func(requestID, owner []byte, _ *workBudget) { t.pruneResult(requestID, owner) })
+	fire(timerResult, resultDuration, func(requestID, owner []byte, _ *workBudget) { t.pruneResult(timerResult, requestID, owner) })
+	if t.isActive(format.StateVersion4) {
+		fire(timerShortResult, int64(RequestWindow)+1, func(requestID, owner []byte, _ *workBudget) { t.pruneResult(timerShortResult, requestID, owner) })
+		fire(timerInlineAge, int64(MaxInlineAge), func(workspaceID, _ []byte, _ *workBudget) { t.ageInlineChunks(workspaceID) })
+	}
 	fire(timerRequestKey, resultDuration, func(key, _ []byte, _ *workBudget) { t.delete(key) })
 	fire(timerDroppedLayout, 2*int64(UploadGrace)+1, func(layoutID, _ []byte, _ *workBudget) {
 		// DropUploads may have dropped the layout again, with a later timer.
@@ -86,12 +95,13 @@ func (t *transaction) applyTick(r request, tick *pb.Tick) *pb.Result {
 	})
 	fire(timerForkExpiry, 0, func(workspaceID, _ []byte, _ *workBudget) { t.expireFork(r, workspaceID) })
 	fire(timerDeletedWorkspace, t.global.RetentionNs, func(workspaceID, _ []byte, _ *workBudget) { t.expireDeletedWorkspace(workspaceID) })
-	purgeRecordDuration := max(t.global.RetentionNs, int64(minPurgeRecordDuration))
+	purgeRecordDuration := t.getPurgeRecordDuration()
 	fire(timerTombstone, purgeRecordDuration, func(workspaceID, _ []byte, _ *workBudget) { t.expireTombstone(workspaceID) })
 	fire(timerPurgeRecord, purgeRecordDuration, func(workspaceID, finishIndex []byte, _ *workBudget) {
 		t.prunePurge(workspaceID, decodeNumber(finishIndex))
 	})
 	fire(timerCopyLink, purgeRecordDuration, func(workspaceID, _ []byte, budget *workBudget) { t.pruneCopyLink(workspaceID, budget) })
+	fire(timerAncestry, 0, func(workspaceID, _ []byte, budget *workBudget) { t.pruneAncestry(workspaceID, budget) })
 	fire(timerReservedMark, int64(reservedMarkDuration), func(workspaceID, _ []byte, _ *workBudget) { t.expireReservedMark(workspaceID) })
 	fire(timerPurge, 0, func(workspaceID, _ []byte, budget *workBudget) { t.purgeWorkspace(workspaceID, budget) })
 	return result
@@ -106,6 +116,7 @@ func (t *transaction) fireTimers(kind timerKind, duration int64, handle func(sub
 		if decodeClock(suffix)+duration > t.global.Clock || !budget.spend(1) {
 			break
 		}
+		t.requireOldestVersion()
 		t.delete(makeKey(tableTimer, prefix[2:], suffix))
 		t.set(cursorKey, bytes.Clone(suffix[:8]))
 		handle(suffix[8:], value, &budget)

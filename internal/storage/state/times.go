@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -57,9 +56,6 @@ func (r row) getRequiredGeneration() uint64 {
 
 // readConcurrency prepares the editor for one batch of commit.
 func (e *editor) readConcurrency(commit *pb.Commit) error {
-	if !e.t.isActive(format.StateVersion2) {
-		return nil
-	}
 	if err := checkLimit("the number of output_inputs", len(commit.OutputInputs), MaxPreconditions); err != nil {
 		return err
 	}
@@ -95,9 +91,6 @@ func (e *editor) readConcurrency(commit *pb.Commit) error {
 
 // readRemovedOutputs sets inheritedRequiredGeneration from paths, which is pb.Commit.RemovedOutputs.
 func (e *editor) readRemovedOutputs(paths [][]byte) error {
-	if !e.t.isActive(format.StateVersion3) {
-		return nil
-	}
 	if err := checkLimit("the number of removed_outputs", len(paths), MaxPreconditions); err != nil {
 		return err
 	}
@@ -121,18 +114,6 @@ func getForeignMarkGeneration(mark *pb.OutputMark, w writer) uint64 {
 	return mark.Generation
 }
 
-// isTimeOnly and getRole ignore the fields of version 2 until it is active.
-func (t *transaction) isTimeOnly(change *pb.Change) bool {
-	return change.IsTimeOnly && t.isActive(format.StateVersion2)
-}
-
-func (t *transaction) getRole(change *pb.Change) pb.ChangeRole {
-	if !t.isActive(format.StateVersion2) {
-		return pb.ChangeRole_CHANGE_ROLE_UNSPECIFIED
-	}
-	return change.Role
-}
-
 func getOmissions(progress *pb.DeltaProgress) *pb.Omissions {
 	if progress.Omissions == nil {
 		progress.Omissions = &pb.Omissions{}
@@ -141,14 +122,14 @@ func getOmissions(progress *pb.DeltaProgress) *pb.Omissions {
 }
 
 func (e *editor) isOmitted(change *pb.Change) bool {
-	return e.concurrency.hasChanges && e.t.getRole(change) == pb.ChangeRole_CHANGE_ROLE_REGENERABLE
+	return e.concurrency.hasChanges && change.Role == pb.ChangeRole_CHANGE_ROLE_REGENERABLE
 }
 
 // listContentEntries returns the entries of a batch that decide what is at their paths.
 func (e *editor) listContentEntries(changes []*pb.Change, entries []manifest.Entry) []manifest.Entry {
 	contentEntries := make([]manifest.Entry, 0, len(entries))
 	for index, change := range changes {
-		if !e.t.isTimeOnly(change) && !e.isOmitted(change) {
+		if !change.IsTimeOnly && !e.isOmitted(change) {
 			contentEntries = append(contentEntries, entries[index])
 		}
 	}
@@ -158,7 +139,7 @@ func (e *editor) listContentEntries(changes []*pb.Change, entries []manifest.Ent
 // applyOptionalChange handles a change that is omitted or sets only a time, and reports whether it was one.
 func (e *editor) applyOptionalChange(change *pb.Change, entry manifest.Entry, base uint64) bool {
 	isOmitted := e.isOmitted(change)
-	if !isOmitted && !e.t.isTimeOnly(change) {
+	if !isOmitted && !change.IsTimeOnly {
 		return false
 	}
 	e.progress.HasOptionalChanges = true
@@ -209,7 +190,7 @@ func addOmittedTime(progress *pb.DeltaProgress, path string) {
 // adjustTime returns the entry that a change of content writes in place of old.
 func (e *editor) adjustTime(change *pb.Change, old, entry manifest.Entry) manifest.Entry {
 	c := e.concurrency
-	switch role := e.t.getRole(change); {
+	switch role := change.Role; {
 	case role == pb.ChangeRole_CHANGE_ROLE_RESTORED, !entry.Exists():
 	case entry.Kind == manifest.Directory:
 		if old.Kind == manifest.Directory && old.ModifiedNanos != 0 {
@@ -246,7 +227,7 @@ func (e *editor) advanceRanked(change *pb.Change, entry manifest.Entry) manifest
 
 // noteOutput records that the delta writes entry with its own time, if it is an output.
 func (e *editor) noteOutput(change *pb.Change, entry manifest.Entry) {
-	switch e.t.getRole(change) {
+	switch change.Role {
 	case pb.ChangeRole_CHANGE_ROLE_REGENERABLE:
 		e.progress.HasRegenerableRows = true
 	case pb.ChangeRole_CHANGE_ROLE_OUTPUT:
@@ -280,7 +261,7 @@ func (e *editor) addOutputMark() {
 func newTimeRecord(head row, timeWriter uint64) *pb.RowRecord {
 	record := &pb.RowRecord{
 		Writer: head.GetWriter(), OtherGeneration: head.GetOtherGeneration(), ContentGeneration: head.getContentGeneration(),
-		TimeWriter: timeWriter, IsMergedCreation: head.GetIsMergedCreation(),
+		TimeWriter: timeWriter, IsMergedCreation: head.GetIsMergedCreation(), CreatedGeneration: head.getCreatedGeneration(),
 	}
 	if head.RowRecord != nil {
 		record.RequiredGeneration = head.RequiredGeneration
@@ -314,7 +295,7 @@ func (e *editor) writeTimeRow(old, entry manifest.Entry, head, staged row) {
 // A staged time yields, unless it is the later time of a directory.
 func (e *editor) moveStagedRow(old, entry manifest.Entry, next, staged row) {
 	stage, record := e.getOverlappedStage(), staged.RowRecord
-	e.t.delete(appendRowKey(nil, e.workspace.Id, entry.Path, staged.generation, stage.Number))
+	e.t.deleteRow(e.workspace, appendRowKey(nil, e.workspace.Id, entry.Path, staged.generation, stage.Number))
 	if !staged.IsGuard {
 		moved := staged.parseEntry(entry.Path)
 		e.t.replaceInTotals(stage.Progress.Totals, moved, old)

@@ -1,26 +1,16 @@
 package state
 
 import (
-	"cmp"
-
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 // maxUsagePageLength keeps a page of the longest names below maxPageBytes.
 const maxUsagePageLength = 3000
 
-func (t *transaction) requireVersion2(feature string) error {
-	if t.isActive(format.StateVersion2) {
-		return nil
-	}
-	return apierror.New(apierror.InvalidArgument, "%s needs format version %d", feature, format.StateVersion2)
-}
-
 func (t *transaction) setMaxBytes(update *pb.SetMaxBytes) (*pb.Result, error) {
 	workspace, err := t.findWorkspace(update.Workspace)
-	if err := cmp.Or(t.requireVersion2("max_bytes"), err); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if update.MaxBytes < 0 {
@@ -28,7 +18,7 @@ func (t *transaction) setMaxBytes(update *pb.SetMaxBytes) (*pb.Result, error) {
 	}
 	workspace.MaxBytes = update.MaxBytes
 	t.saveWorkspace(workspace)
-	return &pb.Result{Workspace: describeWorkspace(workspace)}, nil
+	return &pb.Result{Workspace: t.describeWithLabels(workspace)}, nil
 }
 
 // checkMaxBytes judges the totals of the next generation against the head, so concurrent commits cannot pass the limit together.
@@ -38,13 +28,6 @@ func checkMaxBytes(workspace *pb.WorkspaceRecord, next *pb.Totals) error {
 			workspace.Name, current, next.TotalBytes, workspace.MaxBytes)
 	}
 	return nil
-}
-
-// addStoredBytes counts from version 2 on. CompleteKeyedSum adds what an older workspace had then.
-func (t *transaction) addStoredBytes(workspace *pb.WorkspaceRecord, byteCount int64) {
-	if t.isActive(format.StateVersion2) {
-		workspace.StoredBytes += byteCount
-	}
 }
 
 // measureStoredBytes reads what WorkspaceRecord.stored_bytes counts.
@@ -61,6 +44,7 @@ func (s *store) measureStoredBytes(workspaceID []byte) (byteCount int64) {
 func (s *store) describeUsage(workspace *pb.WorkspaceRecord) *pb.WorkspaceUsage {
 	usage := &pb.WorkspaceUsage{
 		Workspace: workspace.Name, EntryCount: workspace.Totals.GetEntryCount(), LogicalBytes: workspace.Totals.GetTotalBytes(), StoredBytes: workspace.StoredBytes,
+		CheckpointBytes: s.getCheckpointBytes(workspace.Id), MetadataBytes: workspace.MetadataBytes,
 	}
 	if !workspace.HasKeyedSum {
 		usage.StoredBytes = s.measureStoredBytes(workspace.Id)
@@ -80,7 +64,7 @@ func (v *View) ListUsage(request *pb.ListUsageRequest) (_ *pb.ListUsageResponse,
 		response.Workspaces = append(response.Workspaces, v.describeUsage(workspace))
 		return response, nil
 	}
-	for _, workspaceID := range v.scan(makeKey(tableName), getSuccessor([]byte(request.GetAfter()))) {
+	for _, workspaceID := range v.scanNames(tableName, request.GetPrefix(), request.GetAfter()) {
 		if response.More = len(response.Workspaces) == maxUsagePageLength; response.More {
 			break
 		}

@@ -18,7 +18,7 @@ import (
 
 func requireUsage(t *testing.T, c *statetest.Cluster, name string, workspaceID []byte) {
 	t.Helper()
-	expected := &pb.WorkspaceUsage{Workspace: name}
+	expected := &pb.WorkspaceUsage{Workspace: name, MetadataBytes: c.GetView().MeasureMetadataBytes(workspaceID)}
 	entries, _, err := c.ReadChanges(workspaceID, 0, 0)
 	require.NoError(t, err)
 	for _, entry := range entries {

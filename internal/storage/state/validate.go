@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -36,8 +35,7 @@ const (
 	maxTextBytes         = 1024
 	maxLabelBytes        = 16 << 10
 	// maxRulesBytes holds four kinds of 256 globs of 1,024 bytes.
-	maxRulesBytes         = 1088 << 10
-	maxVersion1RulesBytes = 64 << 10
+	maxRulesBytes = 1088 << 10
 )
 
 func checkLimit(subject string, value, limit int) error {
@@ -76,10 +74,7 @@ func validateDescription(author, message string) error {
 	)
 }
 
-func (t *transaction) validateRules(rules *pb.PathRules) error {
-	if !t.isActive(format.StateVersion2) {
-		return checkLimit("the size of the path rules", proto.Size(rules), maxVersion1RulesBytes)
-	}
+func validateRules(rules *pb.PathRules) error {
 	return checkLimit("the size of the path rules", proto.Size(rules), maxRulesBytes)
 }
 

@@ -1,12 +1,28 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 )
+
+// ErrOldEntry reports a log entry that needs the rules of a version below format.OldestStateVersion.
+var ErrOldEntry = fmt.Errorf("the entry was written below format version %d, whose rules this build lacks; run release %s on the storage nodes "+
+	"until that version is active, stop this one with SIGTERM, and start this build again", format.OldestStateVersion, format.IntermediateRelease)
+
+// requireOldestVersion aborts with ErrOldEntry below format.OldestStateVersion. There this build applies only what an idle cluster leaves
+// at the end of its log: ticks and renewals that fire no timer and change no workspace. Only their code may check for an older version.
+func (t *transaction) requireOldestVersion() {
+	if !t.isActive(format.OldestStateVersion) {
+		abortOnError(ErrOldEntry)
+	}
+}
+
+// HasOldState reports whether the state is below format.OldestStateVersion. It follows Reload or Apply.
+func (m *Machine) HasOldState() bool { return m.global.GetFormatVersion() < format.OldestStateVersion }
 
 // isActive reports whether this entry follows the rules of version.
 func (t *transaction) isActive(version format.StateVersion) bool {
@@ -25,9 +41,14 @@ func (t *transaction) raiseFormatVersion(raise *pb.RaiseFormatVersion) (*pb.Resu
 	}
 	abortOnError(checkSupported(raise.Version))
 	t.global.FormatVersion = raise.Version
+	if t.isActive(format.StateVersion4) {
+		t.global.ClusterEpoch = format.GetClusterEpoch(t.global.ClusterEpoch, t.global.FenceIndex)
+		t.createCellRecord()
+	}
 	if len(t.global.DigestKey) == 0 {
 		t.global.DigestKey, t.global.DigestKeyIndex = raise.DigestKey, t.global.Index
 	}
+	t.startAncestryMigration()
 	return &pb.Result{}, nil
 }
 
@@ -36,4 +57,12 @@ func checkSupported(version format.StateVersion) error {
 		return apierror.New(apierror.Internal, "format version %d is newer than version %d, which this build supports", version, format.NewestStateVersion)
 	}
 	return nil
+}
+
+// checkVersion4 refuses a command of version 4 that arrives earlier. feature names what it sets.
+func (t *transaction) checkVersion4(feature string) error {
+	if t.isActive(format.StateVersion4) {
+		return nil
+	}
+	return apierror.New(apierror.InvalidArgument, "%s needs format version %d", feature, format.StateVersion4)
 }

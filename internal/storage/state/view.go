@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -25,6 +24,8 @@ const maxPageBytes = 1 << 20
 type View struct {
 	store
 	chunkOwners [][]byte
+	// deltaCache may be nil.
+	deltaCache *DeltaCache
 }
 
 // NewView returns a view of reader, which must not change, such as a Pebble snapshot.
@@ -51,26 +52,7 @@ func (v *View) GetWorkspace(request *pb.GetWorkspaceRequest) (_ *pb.WorkspaceInf
 	if err != nil {
 		return nil, err
 	}
-	return describeWorkspace(workspace), nil
-}
-
-// ListWorkspaces returns one page of the live workspaces, by name.
-func (v *View) ListWorkspaces(request *pb.ListWorkspacesRequest) (_ *pb.ListWorkspacesResponse, err error) {
-	defer catchFailure(&err)
-	response := &pb.ListWorkspacesResponse{}
-	var page pageBudget
-	prefix, start := request.GetPrefix(), string(getSuccessor([]byte(request.GetAfter())))
-	for name, workspaceID := range v.scan(makeKey(tableName), []byte(max(prefix, start))) {
-		if !strings.HasPrefix(string(name), prefix) {
-			break
-		}
-		info := describeWorkspace(v.getWorkspace(workspaceID))
-		if response.More = !page.add(info, maxPageLength); response.More {
-			break
-		}
-		response.Workspaces = append(response.Workspaces, info)
-	}
-	return response, nil
+	return v.describeWithLabels(workspace), nil
 }
 
 // GetWorkspaceName returns "" for a workspace that no longer exists.
@@ -100,6 +82,11 @@ func (v *View) ListOpenMounts(request *pb.ListOpenMountsRequest) (_ *pb.ListOpen
 // LookupRequest returns the result that is recorded under the command's request_key.
 func (v *View) LookupRequest(request *pb.LookupRequestRequest) (_ *pb.LookupRequestResponse, err error) {
 	defer catchFailure(&err)
+	if create := request.GetCommand().GetCreateWorkspace(); create != nil {
+		if err := v.checkCell(create.Name); err != nil {
+			return nil, err
+		}
+	}
 	global := v.getGlobal()
 	response := &pb.LookupRequestResponse{Result: v.findKeyedResult(global, request.GetCommand())}
 	if response.Result != nil {
@@ -191,6 +178,12 @@ func (s *store) getInlineChunk(ownerIDs [][]byte, hash []byte) []byte {
 func (v *View) ListWorkspacePacks(workspaceID id.Workspace) (_ []*pb.Pack, err error) {
 	defer catchFailure(&err)
 	return slices.DeleteFunc(v.listReferencedPacks(workspaceID), (*pb.Pack).GetIsLostPart), nil
+}
+
+// ListLostParts returns the records that ListWorkspacePacks omits.
+func (v *View) ListLostParts(workspaceID id.Workspace) (_ []*pb.Pack, err error) {
+	defer catchFailure(&err)
+	return slices.DeleteFunc(v.listReferencedPacks(workspaceID), func(record *pb.Pack) bool { return !record.GetIsLostPart() }), nil
 }
 
 func (v *View) listReferencedPacks(workspaceID id.Workspace) (packs []*pb.Pack) {

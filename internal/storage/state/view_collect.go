@@ -34,6 +34,50 @@ type DueWorkspace struct {
 	ID id.Workspace
 	// Waited is how long it has been due without progress.
 	Waited time.Duration
+	// IsSmall means that a pass reads few rows and pack indexes.
+	IsSmall bool
+	// Only ListCollectableWorkspaces sets Name.
+	Name string
+}
+
+func isSmall(workspace *pb.WorkspaceRecord) bool {
+	const maxRowCount, maxStoredBytes = 1 << 14, 16 << 20
+	return workspace.GetHasKeyedSum() && workspace.Totals.GetChangeCount() <= maxRowCount && workspace.StoredBytes <= maxStoredBytes &&
+		workspace.Debt.GetAbortedStageCount() == 0
+}
+
+// ListCollectableWorkspaces returns the workspaces that a forced pass can change, the hidden ones last. It reads one record of each other one.
+func (v *View) ListCollectableWorkspaces(ctx context.Context) (collectable []DueWorkspace, err error) {
+	defer catchFailure(&err)
+	purges, err := v.ListPendingPurges()
+	if err != nil {
+		return nil, err
+	}
+	isPurging := map[string]bool{}
+	for _, purge := range purges {
+		isPurging[string(purge.WorkspaceId)] = true
+	}
+	var hidden []DueWorkspace
+	global := v.getGlobal()
+	for workspaceID, value := range v.scan(makeKey(tableWorkspace), nil) {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		workspace := decodeRecord[pb.WorkspaceRecord](value)
+		debt, garbageClock := workspace.Debt, workspace.GarbageClock
+		hasDebt := debt.GetInlineCount()+debt.GetPackCount()+debt.GetAbortedStageCount() > 0
+		hasGarbage := garbageClock != nil && (workspace.GarbageIndex > workspace.CollectedIndex || *garbageClock+global.RetentionNs <= global.Clock)
+		if !hasDebt && !hasGarbage && !isPurging[string(workspaceID)] {
+			continue
+		}
+		switch due := (DueWorkspace{ID: id.Workspace(workspaceID), IsSmall: isSmall(workspace), Name: workspace.Name}); workspace.Status {
+		case statusLive:
+			collectable = append(collectable, due)
+		case statusHidden:
+			hidden = append(hidden, due)
+		}
+	}
+	return append(collectable, hidden...), nil
 }
 
 // ListDueWorkspaces reads nothing about the workspaces that are not due.
@@ -45,7 +89,7 @@ func (v *View) ListDueWorkspaces(limit int) (due []DueWorkspace, err error) {
 		if dueClock > global.Clock || len(due) == limit {
 			break
 		}
-		due = append(due, DueWorkspace{ID: id.Workspace(suffix[8:]), Waited: time.Duration(global.Clock - dueClock)})
+		due = append(due, DueWorkspace{ID: id.Workspace(suffix[8:]), Waited: time.Duration(global.Clock - dueClock), IsSmall: isSmall(v.getWorkspace(suffix[8:]))})
 	}
 	return due, nil
 }

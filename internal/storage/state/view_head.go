@@ -24,3 +24,22 @@ func (v *View) ReadHead(request *pb.ReadHeadRequest) (_ *pb.Result, err error) {
 
 // getMountBase returns the newest generation that the mount has seen in full: the one that it pins, or that of its last live rebase.
 func (e *editor) getMountBase() uint64 { return max(e.mount.GetGeneration(), e.rebasedGeneration) }
+
+// ReadHeadTotals costs one read for each workspace.
+func (v *View) ReadHeadTotals(request *pb.ReadHeadTotalsRequest) (_ *pb.ReadHeadTotalsResponse, err error) {
+	const maxWorkspaceCount = 1024
+	defer catchFailure(&err)
+	if count := len(request.GetWorkspaceIds()); count > maxWorkspaceCount {
+		return nil, apierror.New(apierror.InvalidArgument, "workspace_ids has %d elements, and the limit is %d", count, maxWorkspaceCount)
+	}
+	response := &pb.ReadHeadTotalsResponse{}
+	for _, workspaceID := range request.GetWorkspaceIds() {
+		if workspace := v.getWorkspace(workspaceID); workspace != nil {
+			response.Heads = append(response.Heads, &pb.HeadTotals{
+				WorkspaceId: workspaceID, Generation: workspace.GetHead(),
+				TotalBytes: workspace.GetTotals().GetTotalBytes(), ChangeCount: workspace.GetTotals().GetChangeCount(),
+			})
+		}
+	}
+	return response, nil
+}

@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -36,14 +35,18 @@ func (p *pageBudget) add(element proto.Message, maxLength int) bool {
 
 // An inlineCollector finds the inline chunks of the entries of one response.
 type inlineCollector struct {
-	store          *store
-	ownerIDs       [][]byte
+	getChunk       func(hash []byte) []byte
 	remainingBytes int64
 	seen           map[chunk.Hash]bool
 }
 
-func (s *store) newInlineCollector(workspace *pb.WorkspaceRecord, maxBytes int64) *inlineCollector {
-	return &inlineCollector{store: s, ownerIDs: listLayerIDs(workspace), remainingBytes: min(maxBytes, maxAttachedBytes), seen: map[chunk.Hash]bool{}}
+func (v *View) newInlineCollector(workspace *pb.WorkspaceRecord, maxBytes int64) *inlineCollector {
+	ownerIDs := listLayerIDs(workspace)
+	getChunk := func(hash []byte) []byte { return v.getInlineChunk(ownerIDs, hash) }
+	if v.deltaCache != nil {
+		getChunk = func(hash []byte) []byte { return v.deltaCache.getInlineChunk(&v.store, ownerIDs, hash) }
+	}
+	return &inlineCollector{getChunk: getChunk, remainingBytes: min(maxBytes, maxAttachedBytes), seen: map[chunk.Hash]bool{}}
 }
 
 func (c *inlineCollector) appendChunks(chunks []*pb.InlineChunk, entry *pb.Entry) []*pb.InlineChunk {
@@ -55,7 +58,7 @@ func (c *inlineCollector) appendChunks(chunks []*pb.InlineChunk, entry *pb.Entry
 			continue
 		}
 		c.seen[chunk.Hash(hash)] = true
-		if data := c.store.getInlineChunk(c.ownerIDs, hash); data != nil && int64(len(data)) <= c.remainingBytes {
+		if data := c.getChunk(hash); data != nil && int64(len(data)) <= c.remainingBytes {
 			c.remainingBytes -= int64(len(data))
 			chunks = append(chunks, &pb.InlineChunk{Hash: hash, Data: data})
 		}
@@ -84,7 +87,8 @@ func (v *View) ReadEntries(request *pb.ReadEntriesRequest) (_ *pb.ReadEntriesRes
 		response.Entries = append(response.Entries, &pb.HeadEntry{Entry: entry, ChangedGeneration: generation, Author: author, Labels: labels})
 		if version.getKind() == manifest.Directory {
 			response.Entries[len(response.Entries)-1].ReplacedGeneration = v.getSummary(workspace, string(path)).ReplacedGeneration
-		} else if v.getGlobal().FormatVersion >= format.StateVersion3 {
+			response.Entries[len(response.Entries)-1].CreatedGeneration = version.getCreatedGeneration()
+		} else {
 			response.Entries[len(response.Entries)-1].RequiredGeneration = version.getRequiredGeneration()
 		}
 		response.InlineChunks = inline.appendChunks(response.InlineChunks, entry)
@@ -184,6 +188,11 @@ func (v *View) planDifference(workspace *pb.WorkspaceRecord, from, to *pb.Genera
 	scanCount := max(older.GetInfo().GetEntryCount(), newer.Info.EntryCount)
 	if maxChangeCount != nil && changeCount > *maxChangeCount {
 		return nil, errLargeDifference
+	}
+	if v.deltaCache != nil && older != nil && older == from && changeCount <= maxCachedDifferenceChanges {
+		if differences, isMerged := v.mergeDeltas(workspace, olderGeneration, newerGeneration, changeCount); isMerged {
+			return differences, nil
+		}
 	}
 	var paths []string
 	isListed := false

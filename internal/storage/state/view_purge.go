@@ -3,6 +3,8 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -11,118 +13,178 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// forkMessageFormat is the message of a fork's generation 1. For a fork of version 1, nothing else names its source.
-const forkMessageFormat = "fork of %s at generation %d"
+// A purgeScope relates the workspaces to one purge.
+type purgeScope struct {
+	graph  ancestryGraph
+	purged *relative
+	// holders descend from a purged generation. They are a subset of descendants, which includes purged.
+	holders, descendants relativeSet
+	// unknownOrigins may be holders.
+	unknownOrigins relativeSet
+	// uploadSources may store the purged content in aborted stages and pending uploads.
+	uploadSources relativeSet
+	// hasUnknownSource says that uploadSources may be incomplete.
+	hasUnknownSource bool
+}
+
+// newPurgeScope takes the record of the purge, or nil before its first log entry.
+func newPurgeScope(graph ancestryGraph, workspaceID []byte, name string, before uint64, record *pb.PurgeRecord) *purgeScope {
+	scope := &purgeScope{graph: graph, purged: graph.getOrAdd(workspaceID), uploadSources: relativeSet{}}
+	isUnknownName := bytes.Equal(workspaceID, hashName(name))
+	isPurged := func(node *relative) bool {
+		// A cell can keep the record of another cell's workspace for longer than that one knows the name.
+		return node == scope.purged || before == allGenerations && node.Name == name && (node.IsUnrecorded || isUnknownName && node.isRemote)
+	}
+	scope.descendants = findDescendants(graph.selectNodes(isPurged)...)
+	scope.holders = findDescendants(graph.selectNodes(func(node *relative) bool {
+		return slices.ContainsFunc(node.Parents, func(parent *pb.Parent) bool {
+			return parent.Generation < before && isPurged(graph[string(parent.WorkspaceId)])
+		})
+	})...)
+	delete(scope.holders, scope.purged)
+	ancestors, unknownBeforeIndexes := graph.findAncestors(scope.purged), map[int]uint64{} // By cell.
+	for ancestor := range ancestors {
+		cell := id.GetCell(ancestor.id)
+		unknownBeforeIndexes[cell] = max(unknownBeforeIndexes[cell], ancestor.UnknownBeforeIndex)
+		for _, parent := range ancestor.Parents {
+			if parent.HasUploads {
+				scope.uploadSources[graph[string(parent.WorkspaceId)]] = true
+			}
+		}
+	}
+	if before == 1 {
+		return scope
+	}
+	scope.hasUnknownSource = !isUnknownName && len(graph.selectNodes(func(node *relative) bool {
+		return node.workspace != nil && node.CreatedIndex < unknownBeforeIndexes[id.GetCell(node.id)] && !ancestors[node] && !scope.descendants[node]
+	})) > 0
+	scope.unknownOrigins = findDescendants(graph.selectNodes(func(node *relative) bool {
+		// Storage knows only one name of an unrecorded workspace. A declaration cannot have considered a name that was purged after it.
+		mayHaveName := isUnknownName && node.IsUnrecorded && (record == nil || node.DeclaredIndex < record.FirstIndex)
+		mayDescend := scope.purged.CreatedIndex < node.UnknownBeforeIndex && (isUnknownName || isSameCell(scope.purged, node))
+		return (mayDescend || mayHaveName) && !ancestors[node]
+	})...)
+	maps.DeleteFunc(scope.unknownOrigins, func(node *relative, _ bool) bool { return scope.descendants[node] })
+	return scope
+}
+
+// computeDigest changes when a possible holder is removed, because only then can nodes erase its copy.
+func (s *purgeScope) computeDigest() []byte {
+	digest, hasStoredHolder := sha256.New(), false
+	for _, node := range s.graph.selectNodes(func(node *relative) bool { return s.holders[node] || s.unknownOrigins[node] }) {
+		if node.workspace == nil {
+			digest.Write(node.id)
+		} else {
+			hasStoredHolder = true
+		}
+	}
+	return fmt.Append(digest.Sum(nil), hasStoredHolder) // The record of a removed holder may have been pruned.
+}
+
+// listCopies returns the stored relatives that may have dead chunks with the purged content. A fork that inherits the workspace copied none.
+func (s *purgeScope) listCopies() []*relative {
+	return s.graph.selectNodes(func(node *relative) bool {
+		return node.workspace != nil && (s.uploadSources[node] || s.descendants[node] && !containsID(listLayerIDs(node.workspace), s.purged.id))
+	})
+}
+
+// isCoveredBy reports whether record, which may be nil, has started every erasure that the purge needs now.
+func (s *purgeScope) isCoveredBy(record *pb.PurgeRecord, global *pb.GlobalRecord) bool {
+	if record.GetRequestedIndex() <= global.FenceIndex || !bytes.Equal(record.HoldersDigest, s.computeDigest()) {
+		return false
+	}
+	isErased := map[string]bool{}
+	for _, copied := range record.Copies {
+		isErased[string(copied.WorkspaceId)] = true
+	}
+	// registerCopy covers the later forks.
+	return !slices.ContainsFunc(s.listCopies(), func(node *relative) bool { return node.CreatedIndex < record.StartIndex && !isErased[string(node.id)] })
+}
+
+// hashName returns the ID under which the purge of a name is recorded if no workspace has that name.
+func hashName(name string) []byte {
+	hash := sha256.Sum256([]byte(name))
+	return hash[:id.Size]
+}
 
 // PlanPurge does the scans that the log entry of a purge must not do (I4).
 func (v *View) PlanPurge(request *pb.PurgeRequest) (_ *pb.PurgePlan, err error) {
 	defer catchFailure(&err)
-	before := request.GetBeforeGeneration()
-	workspace, err := v.findWorkspace(request.GetWorkspace())
+	graph, err := v.readAncestryGraph()
+	if err != nil {
+		return nil, err
+	}
+	name, before := request.GetWorkspace(), request.GetBeforeGeneration()
 	if request.GetDelete() {
 		before = allGenerations
+	} else if before == allGenerations {
+		return nil, apierror.New(apierror.InvalidArgument, "workspace %.200q has no generation %d", name, before)
 	}
-	var deletedID []byte
-	if err != nil && request.GetDelete() {
-		deletedID = v.findLastDeletedID(request.GetWorkspace())
+	workspace, err := v.findWorkspace(name)
+	if request.GetDelete() && apierror.HasCode(err, apierror.NotFound) {
+		deletedID := v.findLastDeletedID(graph, name)
+		workspace, err = cmp.Or(v.getWorkspace(deletedID), &pb.WorkspaceRecord{Id: deletedID, Status: statusPurging}), nil
 	}
-	if deletedID != nil {
-		if expired, _ := v.findExpiredWorkspace(deletedID); expired != nil {
-			operation, err := v.planPurgeStart(expired, before)
-			return &pb.PurgePlan{WorkspaceId: deletedID, Operation: operation}, err
-		}
-		if workspace = v.getWorkspace(deletedID); workspace.GetStatus() != statusDeleted {
-			return &pb.PurgePlan{WorkspaceId: deletedID}, nil
-		}
-	} else if err != nil {
+	if err == nil {
+		err = validatePurge(workspace, before)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if before == allGenerations && !request.GetDelete() {
-		return nil, apierror.New(apierror.InvalidArgument, "workspace %q has no generation %d", workspace.Name, before)
-	}
-	if err := validatePurge(workspace, before); err != nil {
-		return nil, err
-	}
-	plan := &pb.PurgePlan{WorkspaceId: workspace.Id}
-	if record := v.getPurge(workspace.Id); before <= workspace.PurgedBefore && record != nil {
-		plan.Operation = v.planVersion2Restart(workspace, record)
-		return plan, nil
-	}
+	plan, record := &pb.PurgePlan{WorkspaceId: workspace.Id}, v.getPurge(workspace.Id)
 	for generation := range v.scan(makeKey(tableGeneration, workspace.Id), encodeNumber(workspace.PurgedBefore)) {
-		if decodeNumber(generation) >= before {
+		if decodeNumber(generation) >= before || workspace.Status != statusLive && workspace.Status != statusDeleted {
 			break
 		}
 		plan.GenerationCount++
 	}
-	plan.Operation, err = v.planPurgeStart(workspace, before)
-	return plan, err
-}
-
-// planPurgeStart fails as busy if a checkpoint pins a copy that expired before the purge, because the release of that pin may start no erasure.
-func (v *View) planPurgeStart(workspace *pb.WorkspaceRecord, before uint64) (*pb.PurgeWorkspace, error) {
-	isOfPurged := v.listCopies(workspace, before)
-	for _, copyID := range slices.Sorted(maps.Keys(isOfPurged)) {
-		copied := v.getWorkspace([]byte(copyID))
-		if !isOfPurged[copyID] || copied.Status != statusHidden || copied.PurgedBefore == allGenerations {
-			continue
-		}
-		if checkpointID := v.findCheckpointBefore(copied.Id, allGenerations); checkpointID != nil {
-			return nil, apierror.New(apierror.Busy, "checkpoint %x holds expired fork %q of workspace %q: delete it first", checkpointID, copied.Name, workspace.Name)
+	before = max(before, workspace.PurgedBefore)
+	scope := newPurgeScope(graph, workspace.Id, name, before, record)
+	plan.Operation = v.planPurgeOperation(scope, name, before, record)
+	plan.RemotePurge = &pb.RemotePurge{Subject: &pb.Ancestor{WorkspaceId: workspace.Id, Record: v.getAncestry(workspace.Id)}, Name: name, BeforeGeneration: before}
+	if ancestry := plan.RemotePurge.Subject.Record; ancestry != nil {
+		ancestry.Name = name
+	}
+	for source := range scope.uploadSources {
+		if source.isRemote {
+			plan.RemotePurge.UploadSourceIds = append(plan.RemotePurge.UploadSourceIds, source.id)
 		}
 	}
-	v.addUploadSource(id.Workspace(workspace.Id), isOfPurged)
-	return v.newPurgeOperation(workspace, before, isOfPurged), nil
+	return plan, nil
 }
 
-// addUploadSource adds the workspace whose mount was committed as forkID. Its aborted stages and pending uploads may have that fork's content.
-func (v *View) addUploadSource(forkID id.Workspace, isOfPurged map[string]bool) {
-	for sourceID := range v.scan(makeKey(tableWorkspace), nil) {
-		if id.HasUploadSource(forkID, sourceID) && !isOfPurged[string(sourceID)] && len(isOfPurged) < MaxListLength {
-			isOfPurged[string(sourceID)] = false
-		}
+// planPurgeOperation returns nil if record, which may be nil, covers the purge.
+func (v *View) planPurgeOperation(scope *purgeScope, name string, before uint64, record *pb.PurgeRecord) *pb.PurgeWorkspace {
+	if before <= record.GetBeforeGeneration() && scope.isCoveredBy(record, v.getGlobal()) {
+		return nil
+	}
+	return &pb.PurgeWorkspace{
+		WorkspaceId: scope.purged.id, Name: name, BeforeGeneration: before, PlannedIndex: v.getGlobal().Index,
+		HoldersDigest: scope.computeDigest(), Copies: v.planCopies(scope, record),
 	}
 }
 
-// newPurgeOperation takes the copies in the form of listCopies, and may add to them.
-func (v *View) newPurgeOperation(workspace *pb.WorkspaceRecord, before uint64, isOfPurged map[string]bool) *pb.PurgeWorkspace {
-	v.addForksOfHiddenCopies(&pb.PurgeRecord{WorkspaceId: workspace.Id, BeforeGeneration: before}, isOfPurged)
-	operation := &pb.PurgeWorkspace{WorkspaceId: workspace.Id, Name: workspace.Name, BeforeGeneration: before, PlannedIndex: v.getGlobal().Index}
-	for _, workspaceID := range slices.Sorted(maps.Keys(isOfPurged)) {
-		operation.Copies = append(operation.Copies, &pb.WorkspaceCopy{WorkspaceId: []byte(workspaceID), IsOfPurgedGeneration: isOfPurged[workspaceID]})
+// planCopies keeps the stored copies of record, which may be nil, because the packs that they shared may be gone.
+func (v *View) planCopies(scope *purgeScope, record *pb.PurgeRecord) (copies []*pb.WorkspaceCopy) {
+	copyIDs := v.listPackSharers(scope.purged.id)
+	for _, node := range scope.listCopies() {
+		copyIDs = append(copyIDs, node.id)
 	}
-	return operation
+	for _, copied := range record.GetCopies() {
+		copyIDs = append(copyIDs, copied.WorkspaceId)
+	}
+	slices.SortFunc(copyIDs, bytes.Compare)
+	for _, copyID := range slices.CompactFunc(copyIDs, bytes.Equal) {
+		if v.getWorkspace(copyID) != nil && !bytes.Equal(copyID, scope.purged.id) {
+			copies = append(copies, &pb.WorkspaceCopy{WorkspaceId: copyID, IsOfPurgedGeneration: scope.holders[scope.graph[string(copyID)]]})
+		}
+	}
+	return copies
 }
 
-// addForksOfHiddenCopies adds one fork of each copy of a purged generation that expired before the purge, and is a hidden base.
-// The expiry of that fork calls purgeHiddenBases, so the release of the copy's last base pin starts its erasure.
-func (v *View) addForksOfHiddenCopies(planned *pb.PurgeRecord, isOfPurged map[string]bool) {
-	needsFork := map[string]bool{}
-	for copyID, isPurged := range isOfPurged {
-		copied := v.getWorkspace([]byte(copyID))
-		if isPurged && copied.GetStatus() == statusHidden && copied.PurgedBefore != allGenerations && !v.isPurgedVersion1Source(copied.Id, planned) {
-			needsFork[copyID] = true
-		}
-	}
-	for _, value := range v.scan(makeKey(tableWorkspace), nil) {
-		if len(needsFork) == 0 || len(isOfPurged) >= MaxListLength { // A longer list would refuse the purge.
-			return
-		}
-		fork := decodeRecord[pb.WorkspaceRecord](value)
-		if fork.Status == statusHidden || fork.Status == statusPurging || bytes.Equal(fork.Id, planned.WorkspaceId) {
-			continue
-		}
-		for _, base := range fork.Bases {
-			if needsFork[string(base.WorkspaceId)] {
-				delete(needsFork, string(base.WorkspaceId))
-				isOfPurged[string(fork.Id)] = true
-			}
-		}
-	}
-}
-
-// findLastDeletedID returns nil if no deleted workspace has this name, or if the last one can no longer be purged.
-// If a later one was recovered, tableDeletedName has no entry for it, or that of an earlier tombstone.
-func (v *View) findLastDeletedID(name string) []byte {
+// findLastDeletedID falls back to the newest ancestor that had this name, and then to hashName.
+// If a later workspace was recovered, tableDeletedName has no entry for the last one, or that of an earlier tombstone.
+func (v *View) findLastDeletedID(graph ancestryGraph, name string) []byte {
 	var last *pb.WorkspaceRecord
 	if deletedID := v.get(makeKey(tableDeletedName, []byte(name))); deletedID != nil {
 		if last = v.getTombstone(deletedID); last == nil || last.PurgedBefore == allGenerations {
@@ -138,254 +200,32 @@ func (v *View) findLastDeletedID(name string) []byte {
 			}
 		}
 	}
-	if last.GetHead() == 0 && last.GetPurgedBefore() != allGenerations {
-		return nil
+	if last != nil {
+		return last.Id
 	}
-	return last.GetId()
+	if nodes := graph.selectNodes(func(node *relative) bool { return cmp.Or(node.workspace.GetName(), node.Name) == name }); len(nodes) > 0 {
+		return slices.MaxFunc(nodes, func(a, b *relative) int { return cmp.Compare(a.CreatedIndex, b.CreatedIndex) }).id
+	}
+	return hashName(name)
 }
 
-// listCopies returns the forks that copied from source or from such a fork, and the workspaces that share a pack with it.
-// It maps each ID to WorkspaceCopy.is_of_purged_generation.
-func (v *View) listCopies(source *pb.WorkspaceRecord, before uint64) map[string]bool {
-	forks, workspaces := v.readCopyGraph(source.Id)
-	hasSource, isLaterSharer := v.addVersion1Forks(forks, workspaces, source), v.listPackSharers(source.Id)
-	// An earlier purge has erased the rows by which it found some of its holders. Its record may have been pruned.
-	addHolder := func(holderID []byte) { forks.addFork(holderID, []*pb.BaseReference{{WorkspaceId: source.Id}}) }
-	for _, copied := range v.getPurge(source.Id).GetCopies() {
-		if copied.IsOfPurgedGeneration {
-			addHolder(copied.WorkspaceId)
-		}
-	}
-	var unknownOrigins []*pb.WorkspaceRecord
-	for _, other := range workspaces {
-		if containsID(other.PurgedSourceIds, source.Id) {
-			addHolder(other.Id)
-		} else if !hasSource[string(other.Id)] && v.mayBeUnlinkedFork(other, source, isLaterSharer[string(other.Id)]) {
-			unknownOrigins = append(unknownOrigins, other)
-		}
-	}
-	isOfPurged := map[string]bool{}
-	var visitForks func(workspaceID string, before uint64)
-	visitForks = func(workspaceID string, before uint64) {
-		for _, fork := range forks[workspaceID] {
-			forkID, isPurged := string(fork.WorkspaceId), fork.Generation < before
-			if forkID == string(source.Id) {
-				continue
-			}
-			if wasPurged, isVisited := isOfPurged[forkID]; !isVisited || isPurged && !wasPurged {
-				if isOfPurged[forkID] = isPurged; isPurged {
-					visitForks(forkID, allGenerations)
-				} else {
-					visitForks(forkID, 0)
-				}
-			}
-		}
-	}
-	for workspaceID, isLater := range isLaterSharer {
-		isOfPurged[workspaceID] = false
-		// Nothing names the source of a fork of version 1 whose generation 1 was collected, so it may have any generation.
-		sharer := v.getWorkspace([]byte(workspaceID))
-		if isLater && before > 1 && len(sharer.GetRootId()) == 0 && sharer.GetHead() > 1 && v.getGeneration(sharer, 1) == nil {
-			addHolder(sharer.Id)
-		}
-	}
-	visitForks(string(source.Id), before)
-	for _, forkID := range v.listUnlinkedForks(source, before, unknownOrigins, isLaterSharer) {
-		if len(isOfPurged) < MaxListLength { // A longer list would refuse the purge, and this one is not empty.
-			isOfPurged[string(forkID)] = true
-			visitForks(string(forkID), allGenerations)
-		}
-	}
-	maps.DeleteFunc(isOfPurged, func(workspaceID string, _ bool) bool {
-		return workspaceID == string(source.Id) || v.getWorkspace([]byte(workspaceID)) == nil
-	})
-	return isOfPurged
-}
-
-// listPackSharers maps the ID of each workspace that shares a pack with this one to whether it referenced one of them later.
-func (v *View) listPackSharers(workspaceID []byte) map[string]bool {
-	writtenIndexes, isLater := map[id.Pack]uint64{}, map[string]bool{}
-	for packID, writtenIndex := range v.scan(makeKey(tablePackReference, workspaceID), nil) {
+// listPackSharers returns the IDs of the workspaces that reference a pack which this one shares.
+func (v *View) listPackSharers(workspaceID []byte) (sharerIDs [][]byte) {
+	isShared := map[id.Pack]bool{}
+	for packID := range v.scan(makeKey(tablePackReference, workspaceID), nil) {
 		if v.getPack(packID).ReferenceCount > 1 {
-			writtenIndexes[id.Pack(packID)] = decodeNumber(writtenIndex)
+			isShared[id.Pack(packID)] = true
 		}
 	}
-	if len(writtenIndexes) == 0 {
+	if len(isShared) == 0 {
 		return nil
 	}
-	for suffix, writtenIndex := range v.scan(makeKey(tablePackReference), nil) {
-		if ownIndex, isShared := writtenIndexes[id.Pack(suffix[id.Size:])]; isShared {
-			sharerID := string(suffix[:id.Size])
-			isLater[sharerID] = isLater[sharerID] || decodeNumber(writtenIndex) > ownIndex
+	for suffix := range v.scan(makeKey(tablePackReference), nil) {
+		if isShared[id.Pack(suffix[id.Size:])] {
+			sharerIDs = append(sharerIDs, bytes.Clone(suffix[:id.Size]))
 		}
 	}
-	return isLater
-}
-
-// ContentHolders is what the state says about who may still hold purged content.
-type ContentHolders struct {
-	Forks, Executors []string
-	// Checkpoints has the IDs of the checkpoints that pin a hidden fork.
-	Checkpoints []string
-	// StorageIndex is the finish_index that a storage node must have erased. No node has while a purge is pending.
-	StorageIndex uint64
-}
-
-// ListContentHolders covers the purge of a workspace, and those that it has started in its bases and copies.
-func (v *View) ListContentHolders(workspaceID []byte) (holders ContentHolders, err error) {
-	defer catchFailure(&err)
-	main := v.getPurge(workspaceID)
-	if main == nil {
-		return holders, apierror.New(apierror.NotFound, "no purge of the workspace with ID %.16x is recorded", workspaceID)
-	}
-	records, relatedIDs := []*pb.PurgeRecord{main}, main.BaseIds
-	for _, copied := range main.Copies {
-		relatedIDs = append(relatedIDs, copied.WorkspaceId)
-	}
-	for _, relatedID := range relatedIDs {
-		if record := v.getPurge(relatedID); record != nil {
-			records = append(records, record)
-		} else if v.getWorkspace(relatedID).GetCopiesPurgedContent() {
-			records = append(records, &pb.PurgeRecord{}) // Its erasure has not started yet.
-		}
-	}
-	for _, value := range v.scan(makeKey(tablePurge), nil) {
-		if record := decodeRecord[pb.PurgeRecord](value); containsID(record.PurgedSourceIds, workspaceID) {
-			records = append(records, record)
-		}
-	}
-	for _, record := range records {
-		holders.StorageIndex = max(holders.StorageIndex, cmp.Or(record.FinishIndex, allGenerations))
-	}
-	fenceIndex := v.getGlobal().FenceIndex
-	for name, value := range v.scan(makeKey(tableSession), nil) {
-		session := decodeRecord[pb.SessionRecord](value)
-		isRevokedOrRestored := session.RenewedClock < -maxDuration
-		if !isRevokedOrRestored && slices.ContainsFunc(records, func(record *pb.PurgeRecord) bool { return !hasErased(session.Erasure, record, fenceIndex) }) {
-			holders.Executors = append(holders.Executors, string(name))
-		}
-	}
-	holders.Forks, holders.Checkpoints = v.listHoldingForks(main)
-	return holders, nil
-}
-
-// listHoldingForks leaves out hidden workspaces, because the forks that keep them have their bases too.
-// A checkpoint has no bases, so checkpointIDs has the checkpoints of those workspaces.
-func (v *View) listHoldingForks(record *pb.PurgeRecord) (names, checkpointIDs []string) {
-	addName := func(workspace *pb.WorkspaceRecord) {
-		if workspace.Status != statusHidden {
-			names = append(names, cmp.Or(workspace.Name, id.Workspace(workspace.Id).String()))
-			return
-		}
-		for checkpointID := range v.scan(makeKey(tableCheckpoint, workspace.Id), nil) {
-			checkpointIDs = append(checkpointIDs, id.Workspace(checkpointID).String())
-		}
-	}
-	// heldBefore has the workspaces whose generations below a number have the content, and are bases.
-	heldBefore := map[string]uint64{}
-	if workspace := v.getWorkspace(record.WorkspaceId); workspace != nil {
-		if workspace.BasePinCount > 0 {
-			heldBefore[string(workspace.Id)] = record.BeforeGeneration
-		}
-		if v.hidesPurgedRows(workspace) {
-			addName(workspace)
-		}
-	}
-	for forkID := range v.listHoldingCopies(record) {
-		if fork := v.getWorkspace([]byte(forkID)); fork != nil {
-			if heldBefore[forkID] = allGenerations; fork.PurgedBefore != allGenerations || fork.Status == statusHidden {
-				addName(fork)
-			}
-		}
-	}
-	var hiddenIDs [][]byte
-	if record.BeforeGeneration == allGenerations {
-		hiddenIDs = record.BaseIds
-	}
-	if len(heldBefore)+len(hiddenIDs) > 0 {
-		for _, value := range v.scan(makeKey(tableWorkspace), nil) {
-			fork := decodeRecord[pb.WorkspaceRecord](value)
-			for index, base := range fork.Bases {
-				// What another fork of a hidden base still shows is not purged content.
-				isHidden := containsID(hiddenIDs, base.WorkspaceId)
-				if base.Generation < heldBefore[string(base.WorkspaceId)] || isHidden && fork.Status != statusPurging && v.hidesInheritedContent(fork, fork.Head, index) {
-					addName(fork)
-					break
-				}
-			}
-		}
-	}
-	slices.Sort(names)
-	slices.Sort(checkpointIDs)
-	return slices.Compact(names), slices.Compact(checkpointIDs)
-}
-
-// listHoldingCopies returns the set of the IDs of the copies of a purged generation, which may be erased.
-// Every generation of a copy may have the content, whatever its own purged_before is.
-// record.Copies lacks the forks that have copied a holder since the purge was planned.
-func (v *View) listHoldingCopies(record *pb.PurgeRecord) map[string]bool {
-	forks, workspaces := v.readCopyGraph(record.WorkspaceId)
-	var pendingIDs [][]byte
-	addForks := func(workspaceID []byte, before uint64) {
-		for _, fork := range forks[string(workspaceID)] {
-			if fork.Generation < before {
-				pendingIDs = append(pendingIDs, fork.WorkspaceId)
-			}
-		}
-	}
-	addForks(record.WorkspaceId, record.BeforeGeneration)
-	for _, copied := range record.Copies {
-		if copied.IsOfPurgedGeneration && !v.isPurgedVersion1Source(copied.WorkspaceId, record) {
-			pendingIDs = append(pendingIDs, copied.WorkspaceId)
-		}
-	}
-	for _, fork := range workspaces { // The purge of another workspace creates a pruned record again, without its copies.
-		if containsID(fork.PurgedSourceIds, record.WorkspaceId) && !v.isPurgedVersion1Source(fork.Id, record) {
-			pendingIDs = append(pendingIDs, fork.Id)
-		}
-	}
-	isHolder := map[string]bool{}
-	for ; len(pendingIDs) > 0; pendingIDs = pendingIDs[1:] {
-		if forkID := pendingIDs[0]; !isHolder[string(forkID)] && !bytes.Equal(forkID, record.WorkspaceId) {
-			isHolder[string(forkID)] = true
-			addForks(forkID, allGenerations)
-		}
-	}
-	return isHolder
-}
-
-// isPurgedVersion1Source reports whether record deletes a holder that the purge of workspaceID, a workspace of version 1, has listed.
-// An equal file does not show which of two such workspaces is the fork, so record.Copies can name the source.
-func (v *View) isPurgedVersion1Source(workspaceID []byte, record *pb.PurgeRecord) bool {
-	isDeletedHolder := func(copied *pb.WorkspaceCopy) bool {
-		return copied.IsOfPurgedGeneration && bytes.Equal(copied.WorkspaceId, record.WorkspaceId)
-	}
-	return record.BeforeGeneration == allGenerations && len(v.getWorkspace(workspaceID).GetRootId()) == 0 &&
-		slices.ContainsFunc(v.getPurge(workspaceID).GetCopies(), isDeletedHolder)
-}
-
-// hidesPurgedRows reports whether a fork's purged generations had content that stays in a base which only forks can read.
-func (v *View) hidesPurgedRows(fork *pb.WorkspaceRecord) bool {
-	// A base may have been hidden or purged since the purge of the fork.
-	isUnreadable := func(reference *pb.BaseReference) bool {
-		base := v.getWorkspace(reference.WorkspaceId)
-		return base.GetStatus() == statusHidden || reference.Generation < base.GetPurgedBefore()
-	}
-	return fork.PurgedBefore <= fork.Head && slices.ContainsFunc(fork.Bases, isUnreadable) && v.hidesInheritedContent(fork, fork.PurgedBefore, 0)
-}
-
-// hidesInheritedContent reports whether a generation of fork lacks the content of a file in its base at baseIndex.
-func (v *View) hidesInheritedContent(fork *pb.WorkspaceRecord, generation uint64, baseIndex int) bool {
-	rows, baseRows := v.openRows(fork), v.openRows(&pb.WorkspaceRecord{Bases: fork.Bases[baseIndex:]})
-	defer rows.close()
-	defer baseRows.close()
-	for path := range rows.scanUpperPaths(nil, 1+baseIndex) {
-		own, _ := rows.advance(path, generation)
-		if inherited := baseRows.findInherited(path).GetEntry().GetChunks(); len(inherited) > 0 && !bytes.Equal(inherited, own.GetEntry().GetChunks()) {
-			return true
-		}
-	}
-	return false
+	return sharerIDs
 }
 
 // ListPendingPurges returns the first purges that need FinishPurge.
@@ -399,46 +239,23 @@ func (v *View) ListPendingPurges() (records []*pb.PurgeRecord, err error) {
 	return records, nil
 }
 
-// ListPurges returns one page of the finished purges. The view must have applied after_index, if its log has that entry.
-func (v *View) ListPurges(request *pb.ListPurgesRequest) (_ *pb.ListPurgesResponse, err error) {
+// ListPurges returns the first page of the purges that finished after afterIndex.
+func (v *View) ListPurges(afterIndex uint64) (_ *pb.ListPurgesResponse, err error) {
 	defer catchFailure(&err)
-	global, afterIndex := v.getGlobal(), request.GetAfterIndex()
-	response := &pb.ListPurgesResponse{LastIndex: global.PurgeIndex, FenceIndex: new(global.FenceIndex)}
-	isFenced := request.FenceIndex != nil && request.GetFenceIndex() != global.FenceIndex
-	if isFenced {
-		// after_index may belong to a lost entry, so it says nothing about the purges since the fence.
-		response.IsIncomplete, afterIndex = min(afterIndex, global.FenceIndex) < global.PrunedPurgeIndex, 0
-	} else {
-		response.IsIncomplete = afterIndex < global.PrunedPurgeIndex || afterIndex > global.PurgeIndex
-	}
-	if response.IsIncomplete || afterIndex == global.PurgeIndex {
+	global := v.getGlobal()
+	response := &pb.ListPurgesResponse{LastIndex: global.PurgeIndex, IsIncomplete: afterIndex < global.PrunedPurgeIndex || afterIndex > global.PurgeIndex}
+	if response.IsIncomplete {
 		return response, nil
 	}
 	for suffix := range v.scan(makeKey(tablePurgeOrder), encodeNumber(afterIndex+1)) {
 		record := v.getPurge(suffix[8:])
-		record.Copies, record.BaseIds, record.PurgedSourceIds = nil, nil, nil
-		if record.FinishIndex > global.FenceIndex || isFenced && isMissedPurge(request, record) { // Version 2 does not record it.
-			record.FenceIndex = global.FenceIndex
-		}
-		// Erasing again could drop the last copy of a file from a cache.
-		if isFenced && record.FinishIndex <= min(request.AfterIndex, global.FenceIndex) && record.FenceIndex <= request.GetFenceIndex() {
-			continue
-		}
+		record.Copies = nil
 		if response.Purges = append(response.Purges, record); len(response.Purges) == maxPageLength {
 			response.LastIndex = record.FinishIndex
 			break
 		}
 	}
 	return response, nil
-}
-
-// isMissedPurge reports whether the sender of request has passed the finish_index of record without receiving it, which it can only do in a lost log.
-func isMissedPurge(request *pb.ListPurgesRequest, record *pb.PurgeRecord) bool {
-	isSamePurge := func(other *pb.PurgeRecord) bool {
-		return other.GetFinishIndex() == record.FinishIndex && other.GetFinishClock() == record.FinishClock
-	}
-	listed := request.GetListed()
-	return listed != nil && listed.AfterIndex < record.FinishIndex && record.FinishIndex <= request.AfterIndex && !slices.ContainsFunc(listed.Purges, isSamePurge)
 }
 
 // ListPurgedKeyRanges returns the ranges of the database in which deleted values of these purges can be.
@@ -450,7 +267,7 @@ func ListPurgedKeyRanges(purges *pb.ListPurgesResponse) (ranges [][2][]byte) {
 			prefixes = append(prefixes, makeKey(table, record.WorkspaceId))
 		}
 	}
-	if purges.GetIsIncomplete() {
+	if purges.GetIsIncomplete() || slices.ContainsFunc(purges.GetPurges(), (*pb.PurgeRecord).GetCoversAll) {
 		prefixes = [][]byte{{keyPrefix}}
 	}
 	for _, prefix := range prefixes {

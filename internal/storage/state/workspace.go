@@ -23,6 +23,13 @@ func (s *store) getWorkspace(workspaceID []byte) *pb.WorkspaceRecord {
 }
 
 func (t *transaction) saveWorkspace(workspace *pb.WorkspaceRecord) {
+	t.requireOldestVersion()
+	t.countWorkspace(workspace)
+	t.saveCountedWorkspace(workspace)
+}
+
+// saveCountedWorkspace is saveWorkspace for a record whose usage is up to date.
+func (t *transaction) saveCountedWorkspace(workspace *pb.WorkspaceRecord) {
 	t.updateCollectionQueue(workspace)
 	t.setRecord(makeKey(tableWorkspace, workspace.Id), workspace)
 }
@@ -32,7 +39,7 @@ func (s *store) findWorkspace(name string) (*pb.WorkspaceRecord, error) {
 	if workspaceID := s.get(makeKey(tableName, []byte(name))); workspaceID != nil {
 		return s.getWorkspace(workspaceID), nil
 	}
-	if err := manifest.ValidateName("workspace", name); err != nil {
+	if err := cmp.Or(manifest.ValidateName("workspace", name), s.checkCell(name)); err != nil {
 		return nil, err
 	}
 	if s.get(makeKey(tableDeletedName, []byte(name))) != nil {
@@ -62,7 +69,7 @@ func describeWorkspace(workspace *pb.WorkspaceRecord) *pb.WorkspaceInfo {
 	return &pb.WorkspaceInfo{
 		Id: workspace.Id, Name: workspace.Name, Generation: workspace.Head, Rules: workspace.Rules,
 		Deleted: workspace.Status != statusLive, DeletedNs: workspace.DeletedNs, RootId: workspace.RootId, ExpiresNs: workspace.ExpiresNs,
-		MaxBytes: workspace.MaxBytes,
+		MaxBytes: workspace.MaxBytes, ForkSource: workspace.ForkSource,
 	}
 }
 
@@ -70,26 +77,26 @@ func (t *transaction) checkNameIsFree(name string) error {
 	if t.get(makeKey(tableName, []byte(name))) != nil {
 		return apierror.New(apierror.AlreadyExists, "workspace %q already exists", name)
 	}
-	return manifest.ValidateName("workspace", name)
+	return cmp.Or(manifest.ValidateName("workspace", name), t.checkCellForCreation(name))
 }
 
 // newWorkspace returns the unsaved record of a workspace that has no name and no generation yet.
 func (t *transaction) newWorkspace(workspaceID []byte) (*pb.WorkspaceRecord, error) {
-	if err := validateID("workspace_id", workspaceID); err != nil {
+	if err := cmp.Or(validateID("workspace_id", workspaceID), t.checkWorkspaceCell(workspaceID)); err != nil {
 		return nil, err
 	}
 	if t.getWorkspace(workspaceID) != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "workspace ID %x is already in use", workspaceID)
 	}
 	return &pb.WorkspaceRecord{
-		Id: workspaceID, Status: statusBuilding, HasKeyedSum: t.getDigestKey() != nil, HashesSummaryKeys: t.isActive(format.StateVersion2),
+		Id: workspaceID, Status: statusBuilding, HasKeyedSum: t.getDigestKey() != nil, HashesSummaryKeys: true,
 	}, nil
 }
 
 func (t *transaction) createWorkspace(r request, create *pb.CreateWorkspace) (*pb.Result, error) {
 	if err := cmp.Or(
 		t.checkNameIsFree(create.Name), validateDescription(create.Author, create.Message),
-		t.validateRules(create.Rules), validatePayload(create.Payload),
+		validateRules(create.Rules), validatePayload(create.Payload), t.validateCreationSource(create.Source),
 	); err != nil {
 		return nil, err
 	}
@@ -98,7 +105,13 @@ func (t *transaction) createWorkspace(r request, create *pb.CreateWorkspace) (*p
 		return nil, err
 	}
 	workspace.Rules = create.Rules
-	return t.publishWorkspace(r, workspace, create.Name, totals, &pb.GenerationInfo{Author: create.Author, Message: create.Message})
+	t.recordCreation(workspace, create.Source, create.IsFork, totals)
+	info := &pb.GenerationInfo{Author: create.Author, Message: create.Message, Subject: t.selectSubject(create.Subject)}
+	if source := create.Source; create.IsFork && t.isActive(format.StateVersion4) {
+		t.startForkTTL(r, workspace, create.ForkTtlNs)
+		t.recordForkSource(workspace, &pb.WorkspaceRecord{Id: source.GetWorkspaceId(), Name: source.GetName()}, source.GetGeneration(), info)
+	}
+	return t.publishWorkspace(r, workspace, create.Name, totals, info)
 }
 
 // finishImport completes the rows of generation 1 and returns their totals.
@@ -136,7 +149,12 @@ func (t *transaction) publishWorkspace(r request, workspace *pb.WorkspaceRecord,
 		t.startErasure(workspace, nil)
 	}
 	t.set(makeKey(tableName, []byte(name)), workspace.Id)
-	return t.publishGeneration(r, workspace, totals, &pb.GenerationRecord{Info: info})
+	t.recordNamespace(name)
+	if t.isActive(format.StateVersion4) {
+		workspace.CreatedNs = r.WallTimeNs
+	}
+	result, err := t.publishGeneration(r, workspace, totals, &pb.GenerationRecord{Info: info})
+	return result, cmp.Or(err, t.checkQuotas(name, growth{byteCount: getChargedBytes(workspace), isNewWorkspace: true}))
 }
 
 func (t *transaction) setRules(update *pb.SetRules) (*pb.Result, error) {
@@ -145,7 +163,7 @@ func (t *transaction) setRules(update *pb.SetRules) (*pb.Result, error) {
 		return nil, err
 	}
 	rules := update.Rules
-	if update.KeptKinds != nil && t.isActive(format.StateVersion2) {
+	if update.KeptKinds != nil {
 		selectRules := func(isKept bool) *pb.PathRules {
 			if isKept {
 				return workspace.Rules
@@ -157,12 +175,15 @@ func (t *transaction) setRules(update *pb.SetRules) (*pb.Result, error) {
 			Exclude: selectRules(update.KeptKinds.Exclude).GetExclude(), Merge: selectRules(update.KeptKinds.Merge).GetMerge(),
 		}
 	}
-	if err := t.validateRules(rules); err != nil {
+	if t.isActive(format.StateVersion4) {
+		rules = keepVersion4Rules(rules, workspace.Rules)
+	}
+	if err := validateRules(rules); err != nil {
 		return nil, err
 	}
 	workspace.Rules = rules
 	t.saveWorkspace(workspace)
-	return &pb.Result{Workspace: describeWorkspace(workspace)}, nil
+	return &pb.Result{Workspace: t.describeWithLabels(workspace)}, nil
 }
 
 // setTag adds or deletes a tag. A tag does not move, because that could expose a generation to collection unasked.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/identity"
@@ -84,6 +85,14 @@ func (t *Tracker) Handler() (string, http.Handler) {
 	return path, transport.RequireRole(identity.Executor, handler)
 }
 
+// AddStreamMethods serves the service over call streams, which only executors may open.
+func (t *Tracker) AddStreamMethods(methods transport.StreamMethods) {
+	invoke := func(_ context.Context, _ string, _ proto.Message, invoke func() error) error { return invoke() }
+	transport.AddStreamMethod(methods, pbconnect.TrackerServiceAnnounceProcedure, invoke, service{t}.Announce)
+	transport.AddStreamMethod(methods, pbconnect.TrackerServiceFindSourceProcedure, invoke, service{t}.FindSource)
+	transport.AddStreamMethod(methods, pbconnect.TrackerServiceListHoldersProcedure, invoke, service{t}.ListHolders)
+}
+
 type service struct{ tracker *Tracker }
 
 func (s service) Announce(ctx context.Context, request *pb.AnnounceRequest) (*pb.AnnounceResponse, error) {
@@ -103,8 +112,8 @@ func (s service) ListHolders(_ context.Context, request *pb.ListHoldersRequest) 
 // completeAddress gives an executor that listens on all interfaces the address that it calls from.
 func completeAddress(ctx context.Context, caller *pb.TrackerCaller) {
 	host, port, err := net.SplitHostPort(caller.GetAddress())
-	if call, ok := connect.CallInfoForHandlerContext(ctx); ok && err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
-		host, _, _ = net.SplitHostPort(call.Peer().Addr)
+	if err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		host, _, _ = net.SplitHostPort(transport.GetRemoteAddress(ctx))
 		caller.Address = net.JoinHostPort(host, port)
 	}
 }

@@ -72,7 +72,11 @@ func (v *Verifier) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.V
 	if _, err := v.replica.ReadIndex(ctx); err != nil {
 		return nil, err
 	}
-	workspaces, err := v.listWorkspaces(request.GetWorkspace())
+	var workspaces []*pb.WorkspaceInfo
+	err := v.replica.ReadState(func(view *state.View) (err error) {
+		workspaces, err = listWorkspaces(view, request.GetWorkspace())
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -97,39 +101,37 @@ func (v *Verifier) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.V
 	return &pb.VerifyResponse{Problems: run.problems}, nil
 }
 
-func (v *Verifier) listWorkspaces(name string) (workspaces []*pb.WorkspaceInfo, err error) {
-	err = v.replica.ReadState(func(view *state.View) error {
-		addWorkspaces := func(page ...*pb.WorkspaceInfo) error {
-			holders, err := view.ListCheckpointHolders(page)
-			workspaces = append(append(workspaces, holders...), page...)
-			return err
+// listWorkspaces returns the workspace with name, or all that are live or can be undeleted, and the holders of their checkpoints.
+func listWorkspaces(view *state.View, name string) (workspaces []*pb.WorkspaceInfo, _ error) {
+	addWorkspaces := func(page ...*pb.WorkspaceInfo) error {
+		holders, err := view.ListCheckpointHolders(page)
+		workspaces = append(append(workspaces, holders...), page...)
+		return err
+	}
+	if name != "" {
+		workspace, err := view.GetWorkspace(&pb.GetWorkspaceRequest{Workspace: name})
+		if err == nil {
+			err = addWorkspaces(workspace)
 		}
-		if name != "" {
-			workspace, err := view.GetWorkspace(&pb.GetWorkspaceRequest{Workspace: name})
-			if err != nil {
-				return err
-			}
-			return addWorkspaces(workspace)
+		return workspaces, err
+	}
+	for after := ""; ; after = workspaces[len(workspaces)-1].GetName() {
+		page, err := view.ListWorkspaces(&pb.ListWorkspacesRequest{After: after})
+		if err = cmp.Or(err, addWorkspaces(page.GetWorkspaces()...)); err != nil {
+			return nil, err
+		} else if !page.GetMore() {
+			break
 		}
-		for after := ""; ; after = workspaces[len(workspaces)-1].GetName() {
-			page, err := view.ListWorkspaces(&pb.ListWorkspacesRequest{After: after})
-			if err = cmp.Or(err, addWorkspaces(page.GetWorkspaces()...)); err != nil {
-				return err
-			} else if !page.GetMore() {
-				break
-			}
+	}
+	for afterID := []byte(nil); ; afterID = workspaces[len(workspaces)-1].GetId() {
+		page, err := view.ListDeletedWorkspaces("", afterID, time.Now())
+		for _, workspace := range page.GetWorkspaces() {
+			workspace.Name = fmt.Sprintf("%s, deleted, ID %x", workspace.GetName(), workspace.GetId())
 		}
-		for afterID := []byte(nil); ; afterID = workspaces[len(workspaces)-1].GetId() {
-			page, err := view.ListDeletedWorkspaces(afterID, time.Now())
-			for _, workspace := range page.GetWorkspaces() {
-				workspace.Name = fmt.Sprintf("%s, deleted, ID %x", workspace.GetName(), workspace.GetId())
-			}
-			if err = cmp.Or(err, addWorkspaces(page.GetWorkspaces()...)); err != nil || !page.GetMore() {
-				return err
-			}
+		if err = cmp.Or(err, addWorkspaces(page.GetWorkspaces()...)); err != nil || !page.GetMore() {
+			return workspaces, err
 		}
-	})
-	return workspaces, err
+	}
 }
 
 func (r *verification) reportProblems(workspace *pb.WorkspaceInfo, problems ...string) {

@@ -43,6 +43,9 @@ const (
 	// ExecutorServiceGetStatusProcedure is the fully-qualified name of the ExecutorService's GetStatus
 	// RPC.
 	ExecutorServiceGetStatusProcedure = "/snapws.v1.ExecutorService/GetStatus"
+	// ExecutorServiceBeginCommitProcedure is the fully-qualified name of the ExecutorService's
+	// BeginCommit RPC.
+	ExecutorServiceBeginCommitProcedure = "/snapws.v1.ExecutorService/BeginCommit"
 	// ExecutorServiceCommitProcedure is the fully-qualified name of the ExecutorService's Commit RPC.
 	ExecutorServiceCommitProcedure = "/snapws.v1.ExecutorService/Commit"
 	// ExecutorServiceCommitPathsProcedure is the fully-qualified name of the ExecutorService's
@@ -51,9 +54,17 @@ const (
 	// ExecutorServiceAcknowledgeCommitProcedure is the fully-qualified name of the ExecutorService's
 	// AcknowledgeCommit RPC.
 	ExecutorServiceAcknowledgeCommitProcedure = "/snapws.v1.ExecutorService/AcknowledgeCommit"
+	// ExecutorServiceAbortCommitProcedure is the fully-qualified name of the ExecutorService's
+	// AbortCommit RPC.
+	ExecutorServiceAbortCommitProcedure = "/snapws.v1.ExecutorService/AbortCommit"
+	// ExecutorServiceCancelCommitProcedure is the fully-qualified name of the ExecutorService's
+	// CancelCommit RPC.
+	ExecutorServiceCancelCommitProcedure = "/snapws.v1.ExecutorService/CancelCommit"
 	// ExecutorServiceLookupCommitProcedure is the fully-qualified name of the ExecutorService's
 	// LookupCommit RPC.
 	ExecutorServiceLookupCommitProcedure = "/snapws.v1.ExecutorService/LookupCommit"
+	// ExecutorServiceCheckProcedure is the fully-qualified name of the ExecutorService's Check RPC.
+	ExecutorServiceCheckProcedure = "/snapws.v1.ExecutorService/Check"
 	// ExecutorServiceRebaseProcedure is the fully-qualified name of the ExecutorService's Rebase RPC.
 	ExecutorServiceRebaseProcedure = "/snapws.v1.ExecutorService/Rebase"
 	// ExecutorServiceUnmountProcedure is the fully-qualified name of the ExecutorService's Unmount RPC.
@@ -108,8 +119,13 @@ const (
 	// ExecutorServiceReadFileProcedure is the fully-qualified name of the ExecutorService's ReadFile
 	// RPC.
 	ExecutorServiceReadFileProcedure = "/snapws.v1.ExecutorService/ReadFile"
+	// ExecutorServiceCommitFilesProcedure is the fully-qualified name of the ExecutorService's
+	// CommitFiles RPC.
+	ExecutorServiceCommitFilesProcedure = "/snapws.v1.ExecutorService/CommitFiles"
 	// ExecutorServicePutProcedure is the fully-qualified name of the ExecutorService's Put RPC.
 	ExecutorServicePutProcedure = "/snapws.v1.ExecutorService/Put"
+	// ExecutorServiceMergeProcedure is the fully-qualified name of the ExecutorService's Merge RPC.
+	ExecutorServiceMergeProcedure = "/snapws.v1.ExecutorService/Merge"
 	// ExecutorServiceCreateFromTarProcedure is the fully-qualified name of the ExecutorService's
 	// CreateFromTar RPC.
 	ExecutorServiceCreateFromTarProcedure = "/snapws.v1.ExecutorService/CreateFromTar"
@@ -135,6 +151,24 @@ const (
 	// ExecutorServiceUpdateRulesProcedure is the fully-qualified name of the ExecutorService's
 	// UpdateRules RPC.
 	ExecutorServiceUpdateRulesProcedure = "/snapws.v1.ExecutorService/UpdateRules"
+	// ExecutorServiceUpdateLabelsProcedure is the fully-qualified name of the ExecutorService's
+	// UpdateLabels RPC.
+	ExecutorServiceUpdateLabelsProcedure = "/snapws.v1.ExecutorService/UpdateLabels"
+	// ExecutorServiceUpdateConfigurationProcedure is the fully-qualified name of the ExecutorService's
+	// UpdateConfiguration RPC.
+	ExecutorServiceUpdateConfigurationProcedure = "/snapws.v1.ExecutorService/UpdateConfiguration"
+	// ExecutorServiceSetQuotaProcedure is the fully-qualified name of the ExecutorService's SetQuota
+	// RPC.
+	ExecutorServiceSetQuotaProcedure = "/snapws.v1.ExecutorService/SetQuota"
+	// ExecutorServiceListQuotasProcedure is the fully-qualified name of the ExecutorService's
+	// ListQuotas RPC.
+	ExecutorServiceListQuotasProcedure = "/snapws.v1.ExecutorService/ListQuotas"
+	// ExecutorServiceCreateNamespaceProcedure is the fully-qualified name of the ExecutorService's
+	// CreateNamespace RPC.
+	ExecutorServiceCreateNamespaceProcedure = "/snapws.v1.ExecutorService/CreateNamespace"
+	// ExecutorServiceListNamespacesProcedure is the fully-qualified name of the ExecutorService's
+	// ListNamespaces RPC.
+	ExecutorServiceListNamespacesProcedure = "/snapws.v1.ExecutorService/ListNamespaces"
 	// ExecutorServiceExportProcedure is the fully-qualified name of the ExecutorService's Export RPC.
 	ExecutorServiceExportProcedure = "/snapws.v1.ExecutorService/Export"
 	// ExecutorServicePrefetchProcedure is the fully-qualified name of the ExecutorService's Prefetch
@@ -149,6 +183,9 @@ const (
 	// ExecutorServiceGetClusterStatusProcedure is the fully-qualified name of the ExecutorService's
 	// GetClusterStatus RPC.
 	ExecutorServiceGetClusterStatusProcedure = "/snapws.v1.ExecutorService/GetClusterStatus"
+	// ExecutorServiceCheckStopProcedure is the fully-qualified name of the ExecutorService's CheckStop
+	// RPC.
+	ExecutorServiceCheckStopProcedure = "/snapws.v1.ExecutorService/CheckStop"
 	// ExecutorServiceListOpenMountsProcedure is the fully-qualified name of the ExecutorService's
 	// ListOpenMounts RPC.
 	ExecutorServiceListOpenMountsProcedure = "/snapws.v1.ExecutorService/ListOpenMounts"
@@ -164,14 +201,25 @@ type ExecutorServiceClient interface {
 	CompareSource(context.Context, *pb.CompareSourceRequest) (*pb.CompareSourceResponse, error)
 	Mount(context.Context, *pb.MountRequest) (*pb.MountInfo, error)
 	GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error)
+	// Stores the options of a commit, and applies nothing of it. Commit follows with the same request, whose acknowledgement_id is required.
+	// A caller that gets no reply reports unavailable. So the mount has the options of every commit whose outcome is unknown.
+	BeginCommit(context.Context, *pb.CommitRequest) (*pb.BeginCommitResponse, error)
 	Commit(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
 	// Commit for a request with paths. An older executor refuses this call, whereas its Commit would save everything.
 	CommitPaths(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
 	// Confirms that the caller has the response or the error of a Commit, if that has needs_acknowledgement.
 	// Until then, the mount's next Commit reports that result, or executes under that request's options.
 	AcknowledgeCommit(context.Context, *pb.AcknowledgeCommitRequest) (*pb.AcknowledgeCommitResponse, error)
+	// Drops the mount's last request, which then is never applied. It is already_exists if no caller has the result of an applied commit.
+	AbortCommit(context.Context, *pb.AbortCommitRequest) (*pb.AbortCommitResponse, error)
+	// Drops the request that BeginCommit stored with this acknowledgement_id, unless another call has joined it.
+	// A client sends it when it reports the commit as never applied, so that the next commit inherits nothing.
+	CancelCommit(context.Context, *pb.AcknowledgeCommitRequest) (*pb.AcknowledgeCommitResponse, error)
 	// Returns the result that storage has recorded for a commit's request_key. A recorded refusal is the call's error.
 	LookupCommit(context.Context, *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error)
+	// Fails with conflict if another commit has changed one of the paths, a tracked read, or a path that the mount has changed.
+	// It is linearizable. The response has only the generation in which all were current.
+	Check(context.Context, *pb.CheckRequest) (*pb.GenerationResponse, error)
 	Rebase(context.Context, *pb.RebaseRequest) (*pb.RebaseResponse, error)
 	Unmount(context.Context, *pb.UnmountRequest) (*pb.UnmountResponse, error)
 	// For a caller that gave up on Mount. It removes the mount that this call made or will make, and fails as Unmount does if that stays.
@@ -201,7 +249,11 @@ type ExecutorServiceClient interface {
 	ReadPatch(context.Context, *pb.DiffRequest) (*connect.ServerStreamForClient[pb.ReadPatchResponse], error)
 	ListFiles(context.Context, *pb.ListFilesRequest) (*connect.ServerStreamForClient[pb.ListFilesResponse], error)
 	ReadFile(context.Context, *pb.ReadFileRequest) (*connect.ServerStreamForClient[pb.ReadFileResponse], error)
+	// One atomic commit of several writes and deletions. Put is its form for one file.
+	CommitFiles(context.Context) (*connect.ClientStreamForClientSimple[pb.UploadRequest, pb.CommitResponse], error)
 	Put(context.Context) (*connect.ClientStreamForClientSimple[pb.UploadRequest, pb.CommitResponse], error)
+	// Commits the changes of a checkpoint or a fork without a mount.
+	Merge(context.Context, *pb.MergeRequest) (*pb.CommitResponse, error)
 	CreateFromTar(context.Context) (*connect.ClientStreamForClientSimple[pb.UploadRequest, pb.CreateResponse], error)
 	Fork(context.Context, *pb.ForkRequest) (*pb.CreateResponse, error)
 	Restore(context.Context, *pb.RestoreRequest) (*pb.GenerationResponse, error)
@@ -214,12 +266,22 @@ type ExecutorServiceClient interface {
 	Configure(context.Context, *pb.ConfigureRequest) (*pb.PathRules, error)
 	// Replaces some kinds of path rule in one step.
 	UpdateRules(context.Context, *pb.UpdateRulesRequest) (*pb.PathRules, error)
+	UpdateLabels(context.Context, *pb.UpdateLabelsRequest) (*pb.PathRules, error)
+	// Changes rules, the size limit and labels in one step.
+	UpdateConfiguration(context.Context, *pb.UpdateConfigurationRequest) (*pb.PathRules, error)
+	SetQuota(context.Context, *pb.SetQuotaRequest) (*pb.Quota, error)
+	ListQuotas(context.Context, *pb.ListQuotasRequest) (*pb.ListQuotasResponse, error)
+	// Assigns a namespace to a cell. It is already_exists if the namespace has another one.
+	CreateNamespace(context.Context, *pb.CreateNamespaceRequest) (*pb.Namespace, error)
+	ListNamespaces(context.Context, *pb.ListNamespacesRequest) (*pb.ListNamespacesResponse, error)
 	Export(context.Context, *pb.ExportRequest) (*connect.ServerStreamForClient[pb.ExportResponse], error)
 	Prefetch(context.Context, *pb.WorkspaceRequest) (*pb.GenerationResponse, error)
 	Locate(context.Context, *pb.WorkspaceRequest) (*pb.LocateResponse, error)
 	Collect(context.Context, *pb.CollectRequest) (*pb.CollectResponse, error)
 	Verify(context.Context, *pb.VerifyRequest) (*pb.VerifyResponse, error)
 	GetClusterStatus(context.Context, *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error)
+	// Fails as unavailable unless service continues while the named storage nodes are stopped.
+	CheckStop(context.Context, *pb.CheckStopRequest) (*pb.CheckStopResponse, error)
 	ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error)
 	ListContendedPaths(context.Context, *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error)
 }
@@ -259,6 +321,12 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("GetStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		beginCommit: connect.NewClient[pb.CommitRequest, pb.BeginCommitResponse](
+			httpClient,
+			baseURL+ExecutorServiceBeginCommitProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("BeginCommit")),
+			connect.WithClientOptions(opts...),
+		),
 		commit: connect.NewClient[pb.CommitRequest, pb.CommitResponse](
 			httpClient,
 			baseURL+ExecutorServiceCommitProcedure,
@@ -277,10 +345,28 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("AcknowledgeCommit")),
 			connect.WithClientOptions(opts...),
 		),
+		abortCommit: connect.NewClient[pb.AbortCommitRequest, pb.AbortCommitResponse](
+			httpClient,
+			baseURL+ExecutorServiceAbortCommitProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("AbortCommit")),
+			connect.WithClientOptions(opts...),
+		),
+		cancelCommit: connect.NewClient[pb.AcknowledgeCommitRequest, pb.AcknowledgeCommitResponse](
+			httpClient,
+			baseURL+ExecutorServiceCancelCommitProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("CancelCommit")),
+			connect.WithClientOptions(opts...),
+		),
 		lookupCommit: connect.NewClient[pb.LookupCommitRequest, pb.LookupCommitResponse](
 			httpClient,
 			baseURL+ExecutorServiceLookupCommitProcedure,
 			connect.WithSchema(executorServiceMethods.ByName("LookupCommit")),
+			connect.WithClientOptions(opts...),
+		),
+		check: connect.NewClient[pb.CheckRequest, pb.GenerationResponse](
+			httpClient,
+			baseURL+ExecutorServiceCheckProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("Check")),
 			connect.WithClientOptions(opts...),
 		),
 		rebase: connect.NewClient[pb.RebaseRequest, pb.RebaseResponse](
@@ -403,10 +489,22 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("ReadFile")),
 			connect.WithClientOptions(opts...),
 		),
+		commitFiles: connect.NewClient[pb.UploadRequest, pb.CommitResponse](
+			httpClient,
+			baseURL+ExecutorServiceCommitFilesProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("CommitFiles")),
+			connect.WithClientOptions(opts...),
+		),
 		put: connect.NewClient[pb.UploadRequest, pb.CommitResponse](
 			httpClient,
 			baseURL+ExecutorServicePutProcedure,
 			connect.WithSchema(executorServiceMethods.ByName("Put")),
+			connect.WithClientOptions(opts...),
+		),
+		merge: connect.NewClient[pb.MergeRequest, pb.CommitResponse](
+			httpClient,
+			baseURL+ExecutorServiceMergeProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("Merge")),
 			connect.WithClientOptions(opts...),
 		),
 		createFromTar: connect.NewClient[pb.UploadRequest, pb.CreateResponse](
@@ -469,6 +567,42 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("UpdateRules")),
 			connect.WithClientOptions(opts...),
 		),
+		updateLabels: connect.NewClient[pb.UpdateLabelsRequest, pb.PathRules](
+			httpClient,
+			baseURL+ExecutorServiceUpdateLabelsProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("UpdateLabels")),
+			connect.WithClientOptions(opts...),
+		),
+		updateConfiguration: connect.NewClient[pb.UpdateConfigurationRequest, pb.PathRules](
+			httpClient,
+			baseURL+ExecutorServiceUpdateConfigurationProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("UpdateConfiguration")),
+			connect.WithClientOptions(opts...),
+		),
+		setQuota: connect.NewClient[pb.SetQuotaRequest, pb.Quota](
+			httpClient,
+			baseURL+ExecutorServiceSetQuotaProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("SetQuota")),
+			connect.WithClientOptions(opts...),
+		),
+		listQuotas: connect.NewClient[pb.ListQuotasRequest, pb.ListQuotasResponse](
+			httpClient,
+			baseURL+ExecutorServiceListQuotasProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("ListQuotas")),
+			connect.WithClientOptions(opts...),
+		),
+		createNamespace: connect.NewClient[pb.CreateNamespaceRequest, pb.Namespace](
+			httpClient,
+			baseURL+ExecutorServiceCreateNamespaceProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("CreateNamespace")),
+			connect.WithClientOptions(opts...),
+		),
+		listNamespaces: connect.NewClient[pb.ListNamespacesRequest, pb.ListNamespacesResponse](
+			httpClient,
+			baseURL+ExecutorServiceListNamespacesProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("ListNamespaces")),
+			connect.WithClientOptions(opts...),
+		),
 		export: connect.NewClient[pb.ExportRequest, pb.ExportResponse](
 			httpClient,
 			baseURL+ExecutorServiceExportProcedure,
@@ -505,6 +639,12 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("GetClusterStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		checkStop: connect.NewClient[pb.CheckStopRequest, pb.CheckStopResponse](
+			httpClient,
+			baseURL+ExecutorServiceCheckStopProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("CheckStop")),
+			connect.WithClientOptions(opts...),
+		),
 		listOpenMounts: connect.NewClient[pb.ListOpenMountsRequest, pb.ListOpenMountsResponse](
 			httpClient,
 			baseURL+ExecutorServiceListOpenMountsProcedure,
@@ -522,53 +662,66 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // executorServiceClient implements ExecutorServiceClient.
 type executorServiceClient struct {
-	create             *connect.Client[pb.CreateRequest, pb.CreateResponse]
-	compareSource      *connect.Client[pb.CompareSourceRequest, pb.CompareSourceResponse]
-	mount              *connect.Client[pb.MountRequest, pb.MountInfo]
-	getStatus          *connect.Client[pb.GetStatusRequest, pb.GetStatusResponse]
-	commit             *connect.Client[pb.CommitRequest, pb.CommitResponse]
-	commitPaths        *connect.Client[pb.CommitRequest, pb.CommitResponse]
-	acknowledgeCommit  *connect.Client[pb.AcknowledgeCommitRequest, pb.AcknowledgeCommitResponse]
-	lookupCommit       *connect.Client[pb.LookupCommitRequest, pb.LookupCommitResponse]
-	rebase             *connect.Client[pb.RebaseRequest, pb.RebaseResponse]
-	unmount            *connect.Client[pb.UnmountRequest, pb.UnmountResponse]
-	cancelMount        *connect.Client[pb.CancelMountRequest, pb.UnmountResponse]
-	renew              *connect.Client[pb.RenewRequest, pb.MountInfo]
-	checkpoint         *connect.Client[pb.CheckpointRequest, pb.CheckpointResponse]
-	checkpointMounts   *connect.Client[pb.CheckpointMountsRequest, pb.CheckpointMountsResponse]
-	listCheckpoints    *connect.Client[pb.ListCheckpointsRequest, pb.ListCheckpointsResponse]
-	deleteCheckpoint   *connect.Client[pb.DeleteCheckpointRequest, pb.CheckpointInfo]
-	listMounts         *connect.Client[pb.ListMountsRequest, pb.ListMountsResponse]
-	listProtectedPaths *connect.Client[pb.ListProtectedPathsRequest, pb.ListProtectedPathsResponse]
-	setDraining        *connect.Client[pb.SetDrainingRequest, pb.SetDrainingResponse]
-	holdReservation    *connect.Client[pb.HoldReservationRequest, pb.HoldReservationResponse]
-	getProgress        *connect.Client[pb.GetProgressRequest, pb.Progress]
-	listWorkspaces     *connect.Client[pb.ListWorkspacesRequest, pb.ListWorkspacesResponse]
-	readLog            *connect.Client[pb.ReadLogRequest, pb.ReadLogResponse]
-	diff               *connect.Client[pb.DiffRequest, pb.DiffResponse]
-	watch              *connect.Client[pb.WatchRequest, pb.GenerationChanges]
-	readPatch          *connect.Client[pb.DiffRequest, pb.ReadPatchResponse]
-	listFiles          *connect.Client[pb.ListFilesRequest, pb.ListFilesResponse]
-	readFile           *connect.Client[pb.ReadFileRequest, pb.ReadFileResponse]
-	put                *connect.Client[pb.UploadRequest, pb.CommitResponse]
-	createFromTar      *connect.Client[pb.UploadRequest, pb.CreateResponse]
-	fork               *connect.Client[pb.ForkRequest, pb.CreateResponse]
-	restore            *connect.Client[pb.RestoreRequest, pb.GenerationResponse]
-	tag                *connect.Client[pb.TagRequest, pb.GenerationResponse]
-	delete             *connect.Client[pb.WorkspaceRequest, pb.WorkspaceInfo]
-	undelete           *connect.Client[pb.UndeleteRequest, pb.WorkspaceInfo]
-	purge              *connect.Client[pb.PurgeRequest, pb.PurgeResponse]
-	listUsage          *connect.Client[pb.ListUsageRequest, pb.ListUsageResponse]
-	configure          *connect.Client[pb.ConfigureRequest, pb.PathRules]
-	updateRules        *connect.Client[pb.UpdateRulesRequest, pb.PathRules]
-	export             *connect.Client[pb.ExportRequest, pb.ExportResponse]
-	prefetch           *connect.Client[pb.WorkspaceRequest, pb.GenerationResponse]
-	locate             *connect.Client[pb.WorkspaceRequest, pb.LocateResponse]
-	collect            *connect.Client[pb.CollectRequest, pb.CollectResponse]
-	verify             *connect.Client[pb.VerifyRequest, pb.VerifyResponse]
-	getClusterStatus   *connect.Client[pb.GetClusterStatusRequest, pb.ClusterStatus]
-	listOpenMounts     *connect.Client[pb.ListOpenMountsRequest, pb.ListOpenMountsResponse]
-	listContendedPaths *connect.Client[pb.ListContendedPathsRequest, pb.ListContendedPathsResponse]
+	create              *connect.Client[pb.CreateRequest, pb.CreateResponse]
+	compareSource       *connect.Client[pb.CompareSourceRequest, pb.CompareSourceResponse]
+	mount               *connect.Client[pb.MountRequest, pb.MountInfo]
+	getStatus           *connect.Client[pb.GetStatusRequest, pb.GetStatusResponse]
+	beginCommit         *connect.Client[pb.CommitRequest, pb.BeginCommitResponse]
+	commit              *connect.Client[pb.CommitRequest, pb.CommitResponse]
+	commitPaths         *connect.Client[pb.CommitRequest, pb.CommitResponse]
+	acknowledgeCommit   *connect.Client[pb.AcknowledgeCommitRequest, pb.AcknowledgeCommitResponse]
+	abortCommit         *connect.Client[pb.AbortCommitRequest, pb.AbortCommitResponse]
+	cancelCommit        *connect.Client[pb.AcknowledgeCommitRequest, pb.AcknowledgeCommitResponse]
+	lookupCommit        *connect.Client[pb.LookupCommitRequest, pb.LookupCommitResponse]
+	check               *connect.Client[pb.CheckRequest, pb.GenerationResponse]
+	rebase              *connect.Client[pb.RebaseRequest, pb.RebaseResponse]
+	unmount             *connect.Client[pb.UnmountRequest, pb.UnmountResponse]
+	cancelMount         *connect.Client[pb.CancelMountRequest, pb.UnmountResponse]
+	renew               *connect.Client[pb.RenewRequest, pb.MountInfo]
+	checkpoint          *connect.Client[pb.CheckpointRequest, pb.CheckpointResponse]
+	checkpointMounts    *connect.Client[pb.CheckpointMountsRequest, pb.CheckpointMountsResponse]
+	listCheckpoints     *connect.Client[pb.ListCheckpointsRequest, pb.ListCheckpointsResponse]
+	deleteCheckpoint    *connect.Client[pb.DeleteCheckpointRequest, pb.CheckpointInfo]
+	listMounts          *connect.Client[pb.ListMountsRequest, pb.ListMountsResponse]
+	listProtectedPaths  *connect.Client[pb.ListProtectedPathsRequest, pb.ListProtectedPathsResponse]
+	setDraining         *connect.Client[pb.SetDrainingRequest, pb.SetDrainingResponse]
+	holdReservation     *connect.Client[pb.HoldReservationRequest, pb.HoldReservationResponse]
+	getProgress         *connect.Client[pb.GetProgressRequest, pb.Progress]
+	listWorkspaces      *connect.Client[pb.ListWorkspacesRequest, pb.ListWorkspacesResponse]
+	readLog             *connect.Client[pb.ReadLogRequest, pb.ReadLogResponse]
+	diff                *connect.Client[pb.DiffRequest, pb.DiffResponse]
+	watch               *connect.Client[pb.WatchRequest, pb.GenerationChanges]
+	readPatch           *connect.Client[pb.DiffRequest, pb.ReadPatchResponse]
+	listFiles           *connect.Client[pb.ListFilesRequest, pb.ListFilesResponse]
+	readFile            *connect.Client[pb.ReadFileRequest, pb.ReadFileResponse]
+	commitFiles         *connect.Client[pb.UploadRequest, pb.CommitResponse]
+	put                 *connect.Client[pb.UploadRequest, pb.CommitResponse]
+	merge               *connect.Client[pb.MergeRequest, pb.CommitResponse]
+	createFromTar       *connect.Client[pb.UploadRequest, pb.CreateResponse]
+	fork                *connect.Client[pb.ForkRequest, pb.CreateResponse]
+	restore             *connect.Client[pb.RestoreRequest, pb.GenerationResponse]
+	tag                 *connect.Client[pb.TagRequest, pb.GenerationResponse]
+	delete              *connect.Client[pb.WorkspaceRequest, pb.WorkspaceInfo]
+	undelete            *connect.Client[pb.UndeleteRequest, pb.WorkspaceInfo]
+	purge               *connect.Client[pb.PurgeRequest, pb.PurgeResponse]
+	listUsage           *connect.Client[pb.ListUsageRequest, pb.ListUsageResponse]
+	configure           *connect.Client[pb.ConfigureRequest, pb.PathRules]
+	updateRules         *connect.Client[pb.UpdateRulesRequest, pb.PathRules]
+	updateLabels        *connect.Client[pb.UpdateLabelsRequest, pb.PathRules]
+	updateConfiguration *connect.Client[pb.UpdateConfigurationRequest, pb.PathRules]
+	setQuota            *connect.Client[pb.SetQuotaRequest, pb.Quota]
+	listQuotas          *connect.Client[pb.ListQuotasRequest, pb.ListQuotasResponse]
+	createNamespace     *connect.Client[pb.CreateNamespaceRequest, pb.Namespace]
+	listNamespaces      *connect.Client[pb.ListNamespacesRequest, pb.ListNamespacesResponse]
+	export              *connect.Client[pb.ExportRequest, pb.ExportResponse]
+	prefetch            *connect.Client[pb.WorkspaceRequest, pb.GenerationResponse]
+	locate              *connect.Client[pb.WorkspaceRequest, pb.LocateResponse]
+	collect             *connect.Client[pb.CollectRequest, pb.CollectResponse]
+	verify              *connect.Client[pb.VerifyRequest, pb.VerifyResponse]
+	getClusterStatus    *connect.Client[pb.GetClusterStatusRequest, pb.ClusterStatus]
+	checkStop           *connect.Client[pb.CheckStopRequest, pb.CheckStopResponse]
+	listOpenMounts      *connect.Client[pb.ListOpenMountsRequest, pb.ListOpenMountsResponse]
+	listContendedPaths  *connect.Client[pb.ListContendedPathsRequest, pb.ListContendedPathsResponse]
 }
 
 // Create calls snapws.v1.ExecutorService.Create.
@@ -607,6 +760,15 @@ func (c *executorServiceClient) GetStatus(ctx context.Context, req *pb.GetStatus
 	return nil, err
 }
 
+// BeginCommit calls snapws.v1.ExecutorService.BeginCommit.
+func (c *executorServiceClient) BeginCommit(ctx context.Context, req *pb.CommitRequest) (*pb.BeginCommitResponse, error) {
+	response, err := c.beginCommit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Commit calls snapws.v1.ExecutorService.Commit.
 func (c *executorServiceClient) Commit(ctx context.Context, req *pb.CommitRequest) (*pb.CommitResponse, error) {
 	response, err := c.commit.CallUnary(ctx, connect.NewRequest(req))
@@ -634,9 +796,36 @@ func (c *executorServiceClient) AcknowledgeCommit(ctx context.Context, req *pb.A
 	return nil, err
 }
 
+// AbortCommit calls snapws.v1.ExecutorService.AbortCommit.
+func (c *executorServiceClient) AbortCommit(ctx context.Context, req *pb.AbortCommitRequest) (*pb.AbortCommitResponse, error) {
+	response, err := c.abortCommit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CancelCommit calls snapws.v1.ExecutorService.CancelCommit.
+func (c *executorServiceClient) CancelCommit(ctx context.Context, req *pb.AcknowledgeCommitRequest) (*pb.AcknowledgeCommitResponse, error) {
+	response, err := c.cancelCommit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LookupCommit calls snapws.v1.ExecutorService.LookupCommit.
 func (c *executorServiceClient) LookupCommit(ctx context.Context, req *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error) {
 	response, err := c.lookupCommit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Check calls snapws.v1.ExecutorService.Check.
+func (c *executorServiceClient) Check(ctx context.Context, req *pb.CheckRequest) (*pb.GenerationResponse, error) {
+	response, err := c.check.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -803,9 +992,23 @@ func (c *executorServiceClient) ReadFile(ctx context.Context, req *pb.ReadFileRe
 	return c.readFile.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// CommitFiles calls snapws.v1.ExecutorService.CommitFiles.
+func (c *executorServiceClient) CommitFiles(ctx context.Context) (*connect.ClientStreamForClientSimple[pb.UploadRequest, pb.CommitResponse], error) {
+	return c.commitFiles.CallClientStreamSimple(ctx)
+}
+
 // Put calls snapws.v1.ExecutorService.Put.
 func (c *executorServiceClient) Put(ctx context.Context) (*connect.ClientStreamForClientSimple[pb.UploadRequest, pb.CommitResponse], error) {
 	return c.put.CallClientStreamSimple(ctx)
+}
+
+// Merge calls snapws.v1.ExecutorService.Merge.
+func (c *executorServiceClient) Merge(ctx context.Context, req *pb.MergeRequest) (*pb.CommitResponse, error) {
+	response, err := c.merge.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // CreateFromTar calls snapws.v1.ExecutorService.CreateFromTar.
@@ -894,6 +1097,60 @@ func (c *executorServiceClient) UpdateRules(ctx context.Context, req *pb.UpdateR
 	return nil, err
 }
 
+// UpdateLabels calls snapws.v1.ExecutorService.UpdateLabels.
+func (c *executorServiceClient) UpdateLabels(ctx context.Context, req *pb.UpdateLabelsRequest) (*pb.PathRules, error) {
+	response, err := c.updateLabels.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UpdateConfiguration calls snapws.v1.ExecutorService.UpdateConfiguration.
+func (c *executorServiceClient) UpdateConfiguration(ctx context.Context, req *pb.UpdateConfigurationRequest) (*pb.PathRules, error) {
+	response, err := c.updateConfiguration.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetQuota calls snapws.v1.ExecutorService.SetQuota.
+func (c *executorServiceClient) SetQuota(ctx context.Context, req *pb.SetQuotaRequest) (*pb.Quota, error) {
+	response, err := c.setQuota.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListQuotas calls snapws.v1.ExecutorService.ListQuotas.
+func (c *executorServiceClient) ListQuotas(ctx context.Context, req *pb.ListQuotasRequest) (*pb.ListQuotasResponse, error) {
+	response, err := c.listQuotas.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CreateNamespace calls snapws.v1.ExecutorService.CreateNamespace.
+func (c *executorServiceClient) CreateNamespace(ctx context.Context, req *pb.CreateNamespaceRequest) (*pb.Namespace, error) {
+	response, err := c.createNamespace.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListNamespaces calls snapws.v1.ExecutorService.ListNamespaces.
+func (c *executorServiceClient) ListNamespaces(ctx context.Context, req *pb.ListNamespacesRequest) (*pb.ListNamespacesResponse, error) {
+	response, err := c.listNamespaces.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Export calls snapws.v1.ExecutorService.Export.
 func (c *executorServiceClient) Export(ctx context.Context, req *pb.ExportRequest) (*connect.ServerStreamForClient[pb.ExportResponse], error) {
 	return c.export.CallServerStream(ctx, connect.NewRequest(req))
@@ -944,6 +1201,15 @@ func (c *executorServiceClient) GetClusterStatus(ctx context.Context, req *pb.Ge
 	return nil, err
 }
 
+// CheckStop calls snapws.v1.ExecutorService.CheckStop.
+func (c *executorServiceClient) CheckStop(ctx context.Context, req *pb.CheckStopRequest) (*pb.CheckStopResponse, error) {
+	response, err := c.checkStop.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListOpenMounts calls snapws.v1.ExecutorService.ListOpenMounts.
 func (c *executorServiceClient) ListOpenMounts(ctx context.Context, req *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error) {
 	response, err := c.listOpenMounts.CallUnary(ctx, connect.NewRequest(req))
@@ -969,14 +1235,25 @@ type ExecutorServiceHandler interface {
 	CompareSource(context.Context, *pb.CompareSourceRequest) (*pb.CompareSourceResponse, error)
 	Mount(context.Context, *pb.MountRequest) (*pb.MountInfo, error)
 	GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error)
+	// Stores the options of a commit, and applies nothing of it. Commit follows with the same request, whose acknowledgement_id is required.
+	// A caller that gets no reply reports unavailable. So the mount has the options of every commit whose outcome is unknown.
+	BeginCommit(context.Context, *pb.CommitRequest) (*pb.BeginCommitResponse, error)
 	Commit(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
 	// Commit for a request with paths. An older executor refuses this call, whereas its Commit would save everything.
 	CommitPaths(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
 	// Confirms that the caller has the response or the error of a Commit, if that has needs_acknowledgement.
 	// Until then, the mount's next Commit reports that result, or executes under that request's options.
 	AcknowledgeCommit(context.Context, *pb.AcknowledgeCommitRequest) (*pb.AcknowledgeCommitResponse, error)
+	// Drops the mount's last request, which then is never applied. It is already_exists if no caller has the result of an applied commit.
+	AbortCommit(context.Context, *pb.AbortCommitRequest) (*pb.AbortCommitResponse, error)
+	// Drops the request that BeginCommit stored with this acknowledgement_id, unless another call has joined it.
+	// A client sends it when it reports the commit as never applied, so that the next commit inherits nothing.
+	CancelCommit(context.Context, *pb.AcknowledgeCommitRequest) (*pb.AcknowledgeCommitResponse, error)
 	// Returns the result that storage has recorded for a commit's request_key. A recorded refusal is the call's error.
 	LookupCommit(context.Context, *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error)
+	// Fails with conflict if another commit has changed one of the paths, a tracked read, or a path that the mount has changed.
+	// It is linearizable. The response has only the generation in which all were current.
+	Check(context.Context, *pb.CheckRequest) (*pb.GenerationResponse, error)
 	Rebase(context.Context, *pb.RebaseRequest) (*pb.RebaseResponse, error)
 	Unmount(context.Context, *pb.UnmountRequest) (*pb.UnmountResponse, error)
 	// For a caller that gave up on Mount. It removes the mount that this call made or will make, and fails as Unmount does if that stays.
@@ -1006,7 +1283,11 @@ type ExecutorServiceHandler interface {
 	ReadPatch(context.Context, *pb.DiffRequest, *connect.ServerStream[pb.ReadPatchResponse]) error
 	ListFiles(context.Context, *pb.ListFilesRequest, *connect.ServerStream[pb.ListFilesResponse]) error
 	ReadFile(context.Context, *pb.ReadFileRequest, *connect.ServerStream[pb.ReadFileResponse]) error
+	// One atomic commit of several writes and deletions. Put is its form for one file.
+	CommitFiles(context.Context, *connect.ClientStream[pb.UploadRequest]) (*pb.CommitResponse, error)
 	Put(context.Context, *connect.ClientStream[pb.UploadRequest]) (*pb.CommitResponse, error)
+	// Commits the changes of a checkpoint or a fork without a mount.
+	Merge(context.Context, *pb.MergeRequest) (*pb.CommitResponse, error)
 	CreateFromTar(context.Context, *connect.ClientStream[pb.UploadRequest]) (*pb.CreateResponse, error)
 	Fork(context.Context, *pb.ForkRequest) (*pb.CreateResponse, error)
 	Restore(context.Context, *pb.RestoreRequest) (*pb.GenerationResponse, error)
@@ -1019,12 +1300,22 @@ type ExecutorServiceHandler interface {
 	Configure(context.Context, *pb.ConfigureRequest) (*pb.PathRules, error)
 	// Replaces some kinds of path rule in one step.
 	UpdateRules(context.Context, *pb.UpdateRulesRequest) (*pb.PathRules, error)
+	UpdateLabels(context.Context, *pb.UpdateLabelsRequest) (*pb.PathRules, error)
+	// Changes rules, the size limit and labels in one step.
+	UpdateConfiguration(context.Context, *pb.UpdateConfigurationRequest) (*pb.PathRules, error)
+	SetQuota(context.Context, *pb.SetQuotaRequest) (*pb.Quota, error)
+	ListQuotas(context.Context, *pb.ListQuotasRequest) (*pb.ListQuotasResponse, error)
+	// Assigns a namespace to a cell. It is already_exists if the namespace has another one.
+	CreateNamespace(context.Context, *pb.CreateNamespaceRequest) (*pb.Namespace, error)
+	ListNamespaces(context.Context, *pb.ListNamespacesRequest) (*pb.ListNamespacesResponse, error)
 	Export(context.Context, *pb.ExportRequest, *connect.ServerStream[pb.ExportResponse]) error
 	Prefetch(context.Context, *pb.WorkspaceRequest) (*pb.GenerationResponse, error)
 	Locate(context.Context, *pb.WorkspaceRequest) (*pb.LocateResponse, error)
 	Collect(context.Context, *pb.CollectRequest) (*pb.CollectResponse, error)
 	Verify(context.Context, *pb.VerifyRequest) (*pb.VerifyResponse, error)
 	GetClusterStatus(context.Context, *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error)
+	// Fails as unavailable unless service continues while the named storage nodes are stopped.
+	CheckStop(context.Context, *pb.CheckStopRequest) (*pb.CheckStopResponse, error)
 	ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error)
 	ListContendedPaths(context.Context, *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error)
 }
@@ -1060,6 +1351,12 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(executorServiceMethods.ByName("GetStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	executorServiceBeginCommitHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceBeginCommitProcedure,
+		svc.BeginCommit,
+		connect.WithSchema(executorServiceMethods.ByName("BeginCommit")),
+		connect.WithHandlerOptions(opts...),
+	)
 	executorServiceCommitHandler := connect.NewUnaryHandlerSimple(
 		ExecutorServiceCommitProcedure,
 		svc.Commit,
@@ -1078,10 +1375,28 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(executorServiceMethods.ByName("AcknowledgeCommit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	executorServiceAbortCommitHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceAbortCommitProcedure,
+		svc.AbortCommit,
+		connect.WithSchema(executorServiceMethods.ByName("AbortCommit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceCancelCommitHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceCancelCommitProcedure,
+		svc.CancelCommit,
+		connect.WithSchema(executorServiceMethods.ByName("CancelCommit")),
+		connect.WithHandlerOptions(opts...),
+	)
 	executorServiceLookupCommitHandler := connect.NewUnaryHandlerSimple(
 		ExecutorServiceLookupCommitProcedure,
 		svc.LookupCommit,
 		connect.WithSchema(executorServiceMethods.ByName("LookupCommit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceCheckHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceCheckProcedure,
+		svc.Check,
+		connect.WithSchema(executorServiceMethods.ByName("Check")),
 		connect.WithHandlerOptions(opts...),
 	)
 	executorServiceRebaseHandler := connect.NewUnaryHandlerSimple(
@@ -1204,10 +1519,22 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(executorServiceMethods.ByName("ReadFile")),
 		connect.WithHandlerOptions(opts...),
 	)
+	executorServiceCommitFilesHandler := connect.NewClientStreamHandlerSimple(
+		ExecutorServiceCommitFilesProcedure,
+		svc.CommitFiles,
+		connect.WithSchema(executorServiceMethods.ByName("CommitFiles")),
+		connect.WithHandlerOptions(opts...),
+	)
 	executorServicePutHandler := connect.NewClientStreamHandlerSimple(
 		ExecutorServicePutProcedure,
 		svc.Put,
 		connect.WithSchema(executorServiceMethods.ByName("Put")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceMergeHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceMergeProcedure,
+		svc.Merge,
+		connect.WithSchema(executorServiceMethods.ByName("Merge")),
 		connect.WithHandlerOptions(opts...),
 	)
 	executorServiceCreateFromTarHandler := connect.NewClientStreamHandlerSimple(
@@ -1270,6 +1597,42 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(executorServiceMethods.ByName("UpdateRules")),
 		connect.WithHandlerOptions(opts...),
 	)
+	executorServiceUpdateLabelsHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceUpdateLabelsProcedure,
+		svc.UpdateLabels,
+		connect.WithSchema(executorServiceMethods.ByName("UpdateLabels")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceUpdateConfigurationHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceUpdateConfigurationProcedure,
+		svc.UpdateConfiguration,
+		connect.WithSchema(executorServiceMethods.ByName("UpdateConfiguration")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceSetQuotaHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceSetQuotaProcedure,
+		svc.SetQuota,
+		connect.WithSchema(executorServiceMethods.ByName("SetQuota")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceListQuotasHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceListQuotasProcedure,
+		svc.ListQuotas,
+		connect.WithSchema(executorServiceMethods.ByName("ListQuotas")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceCreateNamespaceHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceCreateNamespaceProcedure,
+		svc.CreateNamespace,
+		connect.WithSchema(executorServiceMethods.ByName("CreateNamespace")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceListNamespacesHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceListNamespacesProcedure,
+		svc.ListNamespaces,
+		connect.WithSchema(executorServiceMethods.ByName("ListNamespaces")),
+		connect.WithHandlerOptions(opts...),
+	)
 	executorServiceExportHandler := connect.NewServerStreamHandlerSimple(
 		ExecutorServiceExportProcedure,
 		svc.Export,
@@ -1306,6 +1669,12 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(executorServiceMethods.ByName("GetClusterStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	executorServiceCheckStopHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceCheckStopProcedure,
+		svc.CheckStop,
+		connect.WithSchema(executorServiceMethods.ByName("CheckStop")),
+		connect.WithHandlerOptions(opts...),
+	)
 	executorServiceListOpenMountsHandler := connect.NewUnaryHandlerSimple(
 		ExecutorServiceListOpenMountsProcedure,
 		svc.ListOpenMounts,
@@ -1328,14 +1697,22 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 			executorServiceMountHandler.ServeHTTP(w, r)
 		case ExecutorServiceGetStatusProcedure:
 			executorServiceGetStatusHandler.ServeHTTP(w, r)
+		case ExecutorServiceBeginCommitProcedure:
+			executorServiceBeginCommitHandler.ServeHTTP(w, r)
 		case ExecutorServiceCommitProcedure:
 			executorServiceCommitHandler.ServeHTTP(w, r)
 		case ExecutorServiceCommitPathsProcedure:
 			executorServiceCommitPathsHandler.ServeHTTP(w, r)
 		case ExecutorServiceAcknowledgeCommitProcedure:
 			executorServiceAcknowledgeCommitHandler.ServeHTTP(w, r)
+		case ExecutorServiceAbortCommitProcedure:
+			executorServiceAbortCommitHandler.ServeHTTP(w, r)
+		case ExecutorServiceCancelCommitProcedure:
+			executorServiceCancelCommitHandler.ServeHTTP(w, r)
 		case ExecutorServiceLookupCommitProcedure:
 			executorServiceLookupCommitHandler.ServeHTTP(w, r)
+		case ExecutorServiceCheckProcedure:
+			executorServiceCheckHandler.ServeHTTP(w, r)
 		case ExecutorServiceRebaseProcedure:
 			executorServiceRebaseHandler.ServeHTTP(w, r)
 		case ExecutorServiceUnmountProcedure:
@@ -1376,8 +1753,12 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 			executorServiceListFilesHandler.ServeHTTP(w, r)
 		case ExecutorServiceReadFileProcedure:
 			executorServiceReadFileHandler.ServeHTTP(w, r)
+		case ExecutorServiceCommitFilesProcedure:
+			executorServiceCommitFilesHandler.ServeHTTP(w, r)
 		case ExecutorServicePutProcedure:
 			executorServicePutHandler.ServeHTTP(w, r)
+		case ExecutorServiceMergeProcedure:
+			executorServiceMergeHandler.ServeHTTP(w, r)
 		case ExecutorServiceCreateFromTarProcedure:
 			executorServiceCreateFromTarHandler.ServeHTTP(w, r)
 		case ExecutorServiceForkProcedure:
@@ -1398,6 +1779,18 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 			executorServiceConfigureHandler.ServeHTTP(w, r)
 		case ExecutorServiceUpdateRulesProcedure:
 			executorServiceUpdateRulesHandler.ServeHTTP(w, r)
+		case ExecutorServiceUpdateLabelsProcedure:
+			executorServiceUpdateLabelsHandler.ServeHTTP(w, r)
+		case ExecutorServiceUpdateConfigurationProcedure:
+			executorServiceUpdateConfigurationHandler.ServeHTTP(w, r)
+		case ExecutorServiceSetQuotaProcedure:
+			executorServiceSetQuotaHandler.ServeHTTP(w, r)
+		case ExecutorServiceListQuotasProcedure:
+			executorServiceListQuotasHandler.ServeHTTP(w, r)
+		case ExecutorServiceCreateNamespaceProcedure:
+			executorServiceCreateNamespaceHandler.ServeHTTP(w, r)
+		case ExecutorServiceListNamespacesProcedure:
+			executorServiceListNamespacesHandler.ServeHTTP(w, r)
 		case ExecutorServiceExportProcedure:
 			executorServiceExportHandler.ServeHTTP(w, r)
 		case ExecutorServicePrefetchProcedure:
@@ -1410,6 +1803,8 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 			executorServiceVerifyHandler.ServeHTTP(w, r)
 		case ExecutorServiceGetClusterStatusProcedure:
 			executorServiceGetClusterStatusHandler.ServeHTTP(w, r)
+		case ExecutorServiceCheckStopProcedure:
+			executorServiceCheckStopHandler.ServeHTTP(w, r)
 		case ExecutorServiceListOpenMountsProcedure:
 			executorServiceListOpenMountsHandler.ServeHTTP(w, r)
 		case ExecutorServiceListContendedPathsProcedure:
@@ -1439,6 +1834,10 @@ func (UnimplementedExecutorServiceHandler) GetStatus(context.Context, *pb.GetSta
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.GetStatus is not implemented"))
 }
 
+func (UnimplementedExecutorServiceHandler) BeginCommit(context.Context, *pb.CommitRequest) (*pb.BeginCommitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.BeginCommit is not implemented"))
+}
+
 func (UnimplementedExecutorServiceHandler) Commit(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Commit is not implemented"))
 }
@@ -1451,8 +1850,20 @@ func (UnimplementedExecutorServiceHandler) AcknowledgeCommit(context.Context, *p
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.AcknowledgeCommit is not implemented"))
 }
 
+func (UnimplementedExecutorServiceHandler) AbortCommit(context.Context, *pb.AbortCommitRequest) (*pb.AbortCommitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.AbortCommit is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) CancelCommit(context.Context, *pb.AcknowledgeCommitRequest) (*pb.AcknowledgeCommitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.CancelCommit is not implemented"))
+}
+
 func (UnimplementedExecutorServiceHandler) LookupCommit(context.Context, *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.LookupCommit is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) Check(context.Context, *pb.CheckRequest) (*pb.GenerationResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Check is not implemented"))
 }
 
 func (UnimplementedExecutorServiceHandler) Rebase(context.Context, *pb.RebaseRequest) (*pb.RebaseResponse, error) {
@@ -1535,8 +1946,16 @@ func (UnimplementedExecutorServiceHandler) ReadFile(context.Context, *pb.ReadFil
 	return connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.ReadFile is not implemented"))
 }
 
+func (UnimplementedExecutorServiceHandler) CommitFiles(context.Context, *connect.ClientStream[pb.UploadRequest]) (*pb.CommitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.CommitFiles is not implemented"))
+}
+
 func (UnimplementedExecutorServiceHandler) Put(context.Context, *connect.ClientStream[pb.UploadRequest]) (*pb.CommitResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Put is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) Merge(context.Context, *pb.MergeRequest) (*pb.CommitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Merge is not implemented"))
 }
 
 func (UnimplementedExecutorServiceHandler) CreateFromTar(context.Context, *connect.ClientStream[pb.UploadRequest]) (*pb.CreateResponse, error) {
@@ -1579,6 +1998,30 @@ func (UnimplementedExecutorServiceHandler) UpdateRules(context.Context, *pb.Upda
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.UpdateRules is not implemented"))
 }
 
+func (UnimplementedExecutorServiceHandler) UpdateLabels(context.Context, *pb.UpdateLabelsRequest) (*pb.PathRules, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.UpdateLabels is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) UpdateConfiguration(context.Context, *pb.UpdateConfigurationRequest) (*pb.PathRules, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.UpdateConfiguration is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) SetQuota(context.Context, *pb.SetQuotaRequest) (*pb.Quota, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.SetQuota is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) ListQuotas(context.Context, *pb.ListQuotasRequest) (*pb.ListQuotasResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.ListQuotas is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) CreateNamespace(context.Context, *pb.CreateNamespaceRequest) (*pb.Namespace, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.CreateNamespace is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) ListNamespaces(context.Context, *pb.ListNamespacesRequest) (*pb.ListNamespacesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.ListNamespaces is not implemented"))
+}
+
 func (UnimplementedExecutorServiceHandler) Export(context.Context, *pb.ExportRequest, *connect.ServerStream[pb.ExportResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Export is not implemented"))
 }
@@ -1601,6 +2044,10 @@ func (UnimplementedExecutorServiceHandler) Verify(context.Context, *pb.VerifyReq
 
 func (UnimplementedExecutorServiceHandler) GetClusterStatus(context.Context, *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.GetClusterStatus is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) CheckStop(context.Context, *pb.CheckStopRequest) (*pb.CheckStopResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.CheckStop is not implemented"))
 }
 
 func (UnimplementedExecutorServiceHandler) ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error) {

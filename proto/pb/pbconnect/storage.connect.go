@@ -64,6 +64,9 @@ const (
 	StorageServiceReadEntriesProcedure = "/snapws.v1.StorageService/ReadEntries"
 	// StorageServiceReadHeadProcedure is the fully-qualified name of the StorageService's ReadHead RPC.
 	StorageServiceReadHeadProcedure = "/snapws.v1.StorageService/ReadHead"
+	// StorageServiceReadHeadTotalsProcedure is the fully-qualified name of the StorageService's
+	// ReadHeadTotals RPC.
+	StorageServiceReadHeadTotalsProcedure = "/snapws.v1.StorageService/ReadHeadTotals"
 	// StorageServiceLookupRequestProcedure is the fully-qualified name of the StorageService's
 	// LookupRequest RPC.
 	StorageServiceLookupRequestProcedure = "/snapws.v1.StorageService/LookupRequest"
@@ -79,6 +82,9 @@ const (
 	// StorageServiceFindCommittedChangesProcedure is the fully-qualified name of the StorageService's
 	// FindCommittedChanges RPC.
 	StorageServiceFindCommittedChangesProcedure = "/snapws.v1.StorageService/FindCommittedChanges"
+	// StorageServiceCheckCopyGroupsProcedure is the fully-qualified name of the StorageService's
+	// CheckCopyGroups RPC.
+	StorageServiceCheckCopyGroupsProcedure = "/snapws.v1.StorageService/CheckCopyGroups"
 	// StorageServiceListContendedPathsProcedure is the fully-qualified name of the StorageService's
 	// ListContendedPaths RPC.
 	StorageServiceListContendedPathsProcedure = "/snapws.v1.StorageService/ListContendedPaths"
@@ -88,6 +94,9 @@ const (
 	// StorageServiceGetNodeStatusProcedure is the fully-qualified name of the StorageService's
 	// GetNodeStatus RPC.
 	StorageServiceGetNodeStatusProcedure = "/snapws.v1.StorageService/GetNodeStatus"
+	// StorageServiceMeasureCapacityProcedure is the fully-qualified name of the StorageService's
+	// MeasureCapacity RPC.
+	StorageServiceMeasureCapacityProcedure = "/snapws.v1.StorageService/MeasureCapacity"
 	// StorageServiceListUsageProcedure is the fully-qualified name of the StorageService's ListUsage
 	// RPC.
 	StorageServiceListUsageProcedure = "/snapws.v1.StorageService/ListUsage"
@@ -97,9 +106,47 @@ const (
 	// StorageServiceListContentHoldersProcedure is the fully-qualified name of the StorageService's
 	// ListContentHolders RPC.
 	StorageServiceListContentHoldersProcedure = "/snapws.v1.StorageService/ListContentHolders"
-	// StorageServiceListPurgesProcedure is the fully-qualified name of the StorageService's ListPurges
+	// StorageServiceGetPurgeCounterProcedure is the fully-qualified name of the StorageService's
+	// GetPurgeCounter RPC.
+	StorageServiceGetPurgeCounterProcedure = "/snapws.v1.StorageService/GetPurgeCounter"
+	// StorageServiceListCachePurgesProcedure is the fully-qualified name of the StorageService's
+	// ListCachePurges RPC.
+	StorageServiceListCachePurgesProcedure = "/snapws.v1.StorageService/ListCachePurges"
+	// StorageServiceCheckGenerationsProcedure is the fully-qualified name of the StorageService's
+	// CheckGenerations RPC.
+	StorageServiceCheckGenerationsProcedure = "/snapws.v1.StorageService/CheckGenerations"
+	// StorageServiceSubmitOriginsProcedure is the fully-qualified name of the StorageService's
+	// SubmitOrigins RPC.
+	StorageServiceSubmitOriginsProcedure = "/snapws.v1.StorageService/SubmitOrigins"
+	// StorageServiceSubmitExecutorsProcedure is the fully-qualified name of the StorageService's
+	// SubmitExecutors RPC.
+	StorageServiceSubmitExecutorsProcedure = "/snapws.v1.StorageService/SubmitExecutors"
+	// StorageServiceDiscardLostProcedure is the fully-qualified name of the StorageService's
+	// DiscardLost RPC.
+	StorageServiceDiscardLostProcedure = "/snapws.v1.StorageService/DiscardLost"
+	// StorageServiceListQuotasProcedure is the fully-qualified name of the StorageService's ListQuotas
 	// RPC.
-	StorageServiceListPurgesProcedure = "/snapws.v1.StorageService/ListPurges"
+	StorageServiceListQuotasProcedure = "/snapws.v1.StorageService/ListQuotas"
+	// StorageServiceFindNamespaceProcedure is the fully-qualified name of the StorageService's
+	// FindNamespace RPC.
+	StorageServiceFindNamespaceProcedure = "/snapws.v1.StorageService/FindNamespace"
+	// StorageServiceListNamespacesProcedure is the fully-qualified name of the StorageService's
+	// ListNamespaces RPC.
+	StorageServiceListNamespacesProcedure = "/snapws.v1.StorageService/ListNamespaces"
+	// StorageServiceGetCellRecordProcedure is the fully-qualified name of the StorageService's
+	// GetCellRecord RPC.
+	StorageServiceGetCellRecordProcedure = "/snapws.v1.StorageService/GetCellRecord"
+	// StorageServiceListAncestorsProcedure is the fully-qualified name of the StorageService's
+	// ListAncestors RPC.
+	StorageServiceListAncestorsProcedure = "/snapws.v1.StorageService/ListAncestors"
+	// StorageServicePlanRemotePurgeProcedure is the fully-qualified name of the StorageService's
+	// PlanRemotePurge RPC.
+	StorageServicePlanRemotePurgeProcedure = "/snapws.v1.StorageService/PlanRemotePurge"
+	// StorageServiceListCellsProcedure is the fully-qualified name of the StorageService's ListCells
+	// RPC.
+	StorageServiceListCellsProcedure = "/snapws.v1.StorageService/ListCells"
+	// StorageServiceAddCellProcedure is the fully-qualified name of the StorageService's AddCell RPC.
+	StorageServiceAddCellProcedure = "/snapws.v1.StorageService/AddCell"
 	// StorageServiceCollectProcedure is the fully-qualified name of the StorageService's Collect RPC.
 	StorageServiceCollectProcedure = "/snapws.v1.StorageService/Collect"
 	// StorageServiceVerifyProcedure is the fully-qualified name of the StorageService's Verify RPC.
@@ -135,6 +182,8 @@ type StorageServiceClient interface {
 	ReadEntries(context.Context, *pb.ReadEntriesRequest) (*pb.ReadEntriesResponse, error)
 	// Since version 2. Linearizable.
 	ReadHead(context.Context, *pb.ReadHeadRequest) (*pb.ReadHeadResponse, error)
+	// Since version 4. Any node answers from its own state, which may be stale.
+	ReadHeadTotals(context.Context, *pb.ReadHeadTotalsRequest) (*pb.ReadHeadTotalsResponse, error)
 	LookupRequest(context.Context, *pb.LookupRequestRequest) (*pb.LookupRequestResponse, error)
 	ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error)
 	// Since version 3. Linearizable.
@@ -142,18 +191,41 @@ type StorageServiceClient interface {
 	// Since version 2, like FindCommittedChanges.
 	ListCheckpoints(context.Context, *pb.ListCheckpointsRequest) (*pb.ListCheckpointsResponse, error)
 	FindCommittedChanges(context.Context, *pb.FindCommittedChangesRequest) (*pb.FindCommittedChangesResponse, error)
+	// Since version 4.
+	CheckCopyGroups(context.Context, *pb.CheckCopyGroupsRequest) (*pb.CheckCopyGroupsResponse, error)
 	// Leader only. The paths with the most conflicts in its memory.
 	ListContendedPaths(context.Context, *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error)
-	// Since version 2. Leader only. An executor repeats it every 5 s, and learns whether another uses its identity.
+	// Since version 2. Leader only. An executor repeats it or its heartbeat every 5 s, and learns whether another uses its identity.
 	ReportInstance(context.Context, *pb.ReportInstanceRequest) (*pb.ReportInstanceResponse, error)
 	// Answered from this node's own view, also without a quorum.
 	GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error)
+	// Keeps a processor of the node busy for 200 ms, and times its links. Only a storage node may call it.
+	MeasureCapacity(context.Context, *pb.MeasureCapacityRequest) (*pb.NodeCapacity, error)
 	// Since version 2, like the next three.
 	ListUsage(context.Context, *pb.ListUsageRequest) (*pb.ListUsageResponse, error)
 	PlanPurge(context.Context, *pb.PurgeRequest) (*pb.PurgePlan, error)
 	// The response has only remaining.
 	ListContentHolders(context.Context, *pb.ListContentHoldersRequest) (*pb.PurgeResponse, error)
-	ListPurges(context.Context, *pb.ListPurgesRequest) (*pb.ListPurgesResponse, error)
+	// Since version 4, like the next five. It may be stale.
+	GetPurgeCounter(context.Context, *pb.GetPurgeCounterRequest) (*pb.PurgeCounter, error)
+	ListCachePurges(context.Context, *pb.ListCachePurgesRequest) (*pb.ListCachePurgesResponse, error)
+	CheckGenerations(context.Context, *pb.CheckGenerationsRequest) (*pb.CheckGenerationsResponse, error)
+	// Leader only, and only with a storage node's certificate, like the next two.
+	SubmitOrigins(context.Context, *pb.DeclareOriginsRequest) (*pb.DeclareOriginsResponse, error)
+	SubmitExecutors(context.Context, *pb.ConfirmExecutors) (*pb.ConfirmExecutorsResponse, error)
+	DiscardLost(context.Context, *pb.DiscardLostRequest) (*pb.DiscardLostResponse, error)
+	// Since version 4.
+	ListQuotas(context.Context, *pb.ListQuotasRequest) (*pb.ListQuotasResponse, error)
+	// Since version 4, like the next six.
+	FindNamespace(context.Context, *pb.FindNamespaceRequest) (*pb.FindNamespaceResponse, error)
+	ListNamespaces(context.Context, *pb.ListNamespacesRequest) (*pb.ListNamespacesResponse, error)
+	GetCellRecord(context.Context, *pb.GetCellRecordRequest) (*pb.CellRecord, error)
+	ListAncestors(context.Context, *pb.CreationSource) (*pb.ListAncestorsResponse, error)
+	PlanRemotePurge(context.Context, *pb.RemotePurge) (*pb.PurgePlan, error)
+	// Only in cell 0, like the next.
+	ListCells(context.Context, *pb.ListCellsRequest) (*pb.ListCellsResponse, error)
+	// Stores the addresses of another cell on this node. Only a storage node may call it.
+	AddCell(context.Context, *pb.Membership) (*pb.AddCellResponse, error)
 	Collect(context.Context, *pb.CollectRequest) (*pb.CollectResponse, error)
 	Verify(context.Context, *pb.VerifyRequest) (*pb.VerifyResponse, error)
 	// Leader only, and only with a storage node's certificate. A call starts a change, which
@@ -247,6 +319,12 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("ReadHead")),
 			connect.WithClientOptions(opts...),
 		),
+		readHeadTotals: connect.NewClient[pb.ReadHeadTotalsRequest, pb.ReadHeadTotalsResponse](
+			httpClient,
+			baseURL+StorageServiceReadHeadTotalsProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ReadHeadTotals")),
+			connect.WithClientOptions(opts...),
+		),
 		lookupRequest: connect.NewClient[pb.LookupRequestRequest, pb.LookupRequestResponse](
 			httpClient,
 			baseURL+StorageServiceLookupRequestProcedure,
@@ -277,6 +355,12 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("FindCommittedChanges")),
 			connect.WithClientOptions(opts...),
 		),
+		checkCopyGroups: connect.NewClient[pb.CheckCopyGroupsRequest, pb.CheckCopyGroupsResponse](
+			httpClient,
+			baseURL+StorageServiceCheckCopyGroupsProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("CheckCopyGroups")),
+			connect.WithClientOptions(opts...),
+		),
 		listContendedPaths: connect.NewClient[pb.ListContendedPathsRequest, pb.ListContendedPathsResponse](
 			httpClient,
 			baseURL+StorageServiceListContendedPathsProcedure,
@@ -293,6 +377,12 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+StorageServiceGetNodeStatusProcedure,
 			connect.WithSchema(storageServiceMethods.ByName("GetNodeStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		measureCapacity: connect.NewClient[pb.MeasureCapacityRequest, pb.NodeCapacity](
+			httpClient,
+			baseURL+StorageServiceMeasureCapacityProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("MeasureCapacity")),
 			connect.WithClientOptions(opts...),
 		),
 		listUsage: connect.NewClient[pb.ListUsageRequest, pb.ListUsageResponse](
@@ -313,10 +403,88 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("ListContentHolders")),
 			connect.WithClientOptions(opts...),
 		),
-		listPurges: connect.NewClient[pb.ListPurgesRequest, pb.ListPurgesResponse](
+		getPurgeCounter: connect.NewClient[pb.GetPurgeCounterRequest, pb.PurgeCounter](
 			httpClient,
-			baseURL+StorageServiceListPurgesProcedure,
-			connect.WithSchema(storageServiceMethods.ByName("ListPurges")),
+			baseURL+StorageServiceGetPurgeCounterProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("GetPurgeCounter")),
+			connect.WithClientOptions(opts...),
+		),
+		listCachePurges: connect.NewClient[pb.ListCachePurgesRequest, pb.ListCachePurgesResponse](
+			httpClient,
+			baseURL+StorageServiceListCachePurgesProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ListCachePurges")),
+			connect.WithClientOptions(opts...),
+		),
+		checkGenerations: connect.NewClient[pb.CheckGenerationsRequest, pb.CheckGenerationsResponse](
+			httpClient,
+			baseURL+StorageServiceCheckGenerationsProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("CheckGenerations")),
+			connect.WithClientOptions(opts...),
+		),
+		submitOrigins: connect.NewClient[pb.DeclareOriginsRequest, pb.DeclareOriginsResponse](
+			httpClient,
+			baseURL+StorageServiceSubmitOriginsProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("SubmitOrigins")),
+			connect.WithClientOptions(opts...),
+		),
+		submitExecutors: connect.NewClient[pb.ConfirmExecutors, pb.ConfirmExecutorsResponse](
+			httpClient,
+			baseURL+StorageServiceSubmitExecutorsProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("SubmitExecutors")),
+			connect.WithClientOptions(opts...),
+		),
+		discardLost: connect.NewClient[pb.DiscardLostRequest, pb.DiscardLostResponse](
+			httpClient,
+			baseURL+StorageServiceDiscardLostProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("DiscardLost")),
+			connect.WithClientOptions(opts...),
+		),
+		listQuotas: connect.NewClient[pb.ListQuotasRequest, pb.ListQuotasResponse](
+			httpClient,
+			baseURL+StorageServiceListQuotasProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ListQuotas")),
+			connect.WithClientOptions(opts...),
+		),
+		findNamespace: connect.NewClient[pb.FindNamespaceRequest, pb.FindNamespaceResponse](
+			httpClient,
+			baseURL+StorageServiceFindNamespaceProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("FindNamespace")),
+			connect.WithClientOptions(opts...),
+		),
+		listNamespaces: connect.NewClient[pb.ListNamespacesRequest, pb.ListNamespacesResponse](
+			httpClient,
+			baseURL+StorageServiceListNamespacesProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ListNamespaces")),
+			connect.WithClientOptions(opts...),
+		),
+		getCellRecord: connect.NewClient[pb.GetCellRecordRequest, pb.CellRecord](
+			httpClient,
+			baseURL+StorageServiceGetCellRecordProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("GetCellRecord")),
+			connect.WithClientOptions(opts...),
+		),
+		listAncestors: connect.NewClient[pb.CreationSource, pb.ListAncestorsResponse](
+			httpClient,
+			baseURL+StorageServiceListAncestorsProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ListAncestors")),
+			connect.WithClientOptions(opts...),
+		),
+		planRemotePurge: connect.NewClient[pb.RemotePurge, pb.PurgePlan](
+			httpClient,
+			baseURL+StorageServicePlanRemotePurgeProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("PlanRemotePurge")),
+			connect.WithClientOptions(opts...),
+		),
+		listCells: connect.NewClient[pb.ListCellsRequest, pb.ListCellsResponse](
+			httpClient,
+			baseURL+StorageServiceListCellsProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ListCells")),
+			connect.WithClientOptions(opts...),
+		),
+		addCell: connect.NewClient[pb.Membership, pb.AddCellResponse](
+			httpClient,
+			baseURL+StorageServiceAddCellProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("AddCell")),
 			connect.WithClientOptions(opts...),
 		),
 		collect: connect.NewClient[pb.CollectRequest, pb.CollectResponse](
@@ -366,18 +534,34 @@ type storageServiceClient struct {
 	readPath             *connect.Client[pb.ReadPathRequest, pb.ReadPathResponse]
 	readEntries          *connect.Client[pb.ReadEntriesRequest, pb.ReadEntriesResponse]
 	readHead             *connect.Client[pb.ReadHeadRequest, pb.ReadHeadResponse]
+	readHeadTotals       *connect.Client[pb.ReadHeadTotalsRequest, pb.ReadHeadTotalsResponse]
 	lookupRequest        *connect.Client[pb.LookupRequestRequest, pb.LookupRequestResponse]
 	listOpenMounts       *connect.Client[pb.ListOpenMountsRequest, pb.ListOpenMountsResponse]
 	listLostChunks       *connect.Client[pb.ListLostChunksRequest, pb.ListLostChunksResponse]
 	listCheckpoints      *connect.Client[pb.ListCheckpointsRequest, pb.ListCheckpointsResponse]
 	findCommittedChanges *connect.Client[pb.FindCommittedChangesRequest, pb.FindCommittedChangesResponse]
+	checkCopyGroups      *connect.Client[pb.CheckCopyGroupsRequest, pb.CheckCopyGroupsResponse]
 	listContendedPaths   *connect.Client[pb.ListContendedPathsRequest, pb.ListContendedPathsResponse]
 	reportInstance       *connect.Client[pb.ReportInstanceRequest, pb.ReportInstanceResponse]
 	getNodeStatus        *connect.Client[pb.GetNodeStatusRequest, pb.GetNodeStatusResponse]
+	measureCapacity      *connect.Client[pb.MeasureCapacityRequest, pb.NodeCapacity]
 	listUsage            *connect.Client[pb.ListUsageRequest, pb.ListUsageResponse]
 	planPurge            *connect.Client[pb.PurgeRequest, pb.PurgePlan]
 	listContentHolders   *connect.Client[pb.ListContentHoldersRequest, pb.PurgeResponse]
-	listPurges           *connect.Client[pb.ListPurgesRequest, pb.ListPurgesResponse]
+	getPurgeCounter      *connect.Client[pb.GetPurgeCounterRequest, pb.PurgeCounter]
+	listCachePurges      *connect.Client[pb.ListCachePurgesRequest, pb.ListCachePurgesResponse]
+	checkGenerations     *connect.Client[pb.CheckGenerationsRequest, pb.CheckGenerationsResponse]
+	submitOrigins        *connect.Client[pb.DeclareOriginsRequest, pb.DeclareOriginsResponse]
+	submitExecutors      *connect.Client[pb.ConfirmExecutors, pb.ConfirmExecutorsResponse]
+	discardLost          *connect.Client[pb.DiscardLostRequest, pb.DiscardLostResponse]
+	listQuotas           *connect.Client[pb.ListQuotasRequest, pb.ListQuotasResponse]
+	findNamespace        *connect.Client[pb.FindNamespaceRequest, pb.FindNamespaceResponse]
+	listNamespaces       *connect.Client[pb.ListNamespacesRequest, pb.ListNamespacesResponse]
+	getCellRecord        *connect.Client[pb.GetCellRecordRequest, pb.CellRecord]
+	listAncestors        *connect.Client[pb.CreationSource, pb.ListAncestorsResponse]
+	planRemotePurge      *connect.Client[pb.RemotePurge, pb.PurgePlan]
+	listCells            *connect.Client[pb.ListCellsRequest, pb.ListCellsResponse]
+	addCell              *connect.Client[pb.Membership, pb.AddCellResponse]
 	collect              *connect.Client[pb.CollectRequest, pb.CollectResponse]
 	verify               *connect.Client[pb.VerifyRequest, pb.VerifyResponse]
 	addMember            *connect.Client[pb.AddMemberRequest, pb.MembershipProgress]
@@ -481,6 +665,15 @@ func (c *storageServiceClient) ReadHead(ctx context.Context, req *pb.ReadHeadReq
 	return nil, err
 }
 
+// ReadHeadTotals calls snapws.v1.StorageService.ReadHeadTotals.
+func (c *storageServiceClient) ReadHeadTotals(ctx context.Context, req *pb.ReadHeadTotalsRequest) (*pb.ReadHeadTotalsResponse, error) {
+	response, err := c.readHeadTotals.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LookupRequest calls snapws.v1.StorageService.LookupRequest.
 func (c *storageServiceClient) LookupRequest(ctx context.Context, req *pb.LookupRequestRequest) (*pb.LookupRequestResponse, error) {
 	response, err := c.lookupRequest.CallUnary(ctx, connect.NewRequest(req))
@@ -526,6 +719,15 @@ func (c *storageServiceClient) FindCommittedChanges(ctx context.Context, req *pb
 	return nil, err
 }
 
+// CheckCopyGroups calls snapws.v1.StorageService.CheckCopyGroups.
+func (c *storageServiceClient) CheckCopyGroups(ctx context.Context, req *pb.CheckCopyGroupsRequest) (*pb.CheckCopyGroupsResponse, error) {
+	response, err := c.checkCopyGroups.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListContendedPaths calls snapws.v1.StorageService.ListContendedPaths.
 func (c *storageServiceClient) ListContendedPaths(ctx context.Context, req *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error) {
 	response, err := c.listContendedPaths.CallUnary(ctx, connect.NewRequest(req))
@@ -547,6 +749,15 @@ func (c *storageServiceClient) ReportInstance(ctx context.Context, req *pb.Repor
 // GetNodeStatus calls snapws.v1.StorageService.GetNodeStatus.
 func (c *storageServiceClient) GetNodeStatus(ctx context.Context, req *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
 	response, err := c.getNodeStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// MeasureCapacity calls snapws.v1.StorageService.MeasureCapacity.
+func (c *storageServiceClient) MeasureCapacity(ctx context.Context, req *pb.MeasureCapacityRequest) (*pb.NodeCapacity, error) {
+	response, err := c.measureCapacity.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -580,9 +791,126 @@ func (c *storageServiceClient) ListContentHolders(ctx context.Context, req *pb.L
 	return nil, err
 }
 
-// ListPurges calls snapws.v1.StorageService.ListPurges.
-func (c *storageServiceClient) ListPurges(ctx context.Context, req *pb.ListPurgesRequest) (*pb.ListPurgesResponse, error) {
-	response, err := c.listPurges.CallUnary(ctx, connect.NewRequest(req))
+// GetPurgeCounter calls snapws.v1.StorageService.GetPurgeCounter.
+func (c *storageServiceClient) GetPurgeCounter(ctx context.Context, req *pb.GetPurgeCounterRequest) (*pb.PurgeCounter, error) {
+	response, err := c.getPurgeCounter.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListCachePurges calls snapws.v1.StorageService.ListCachePurges.
+func (c *storageServiceClient) ListCachePurges(ctx context.Context, req *pb.ListCachePurgesRequest) (*pb.ListCachePurgesResponse, error) {
+	response, err := c.listCachePurges.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CheckGenerations calls snapws.v1.StorageService.CheckGenerations.
+func (c *storageServiceClient) CheckGenerations(ctx context.Context, req *pb.CheckGenerationsRequest) (*pb.CheckGenerationsResponse, error) {
+	response, err := c.checkGenerations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SubmitOrigins calls snapws.v1.StorageService.SubmitOrigins.
+func (c *storageServiceClient) SubmitOrigins(ctx context.Context, req *pb.DeclareOriginsRequest) (*pb.DeclareOriginsResponse, error) {
+	response, err := c.submitOrigins.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SubmitExecutors calls snapws.v1.StorageService.SubmitExecutors.
+func (c *storageServiceClient) SubmitExecutors(ctx context.Context, req *pb.ConfirmExecutors) (*pb.ConfirmExecutorsResponse, error) {
+	response, err := c.submitExecutors.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DiscardLost calls snapws.v1.StorageService.DiscardLost.
+func (c *storageServiceClient) DiscardLost(ctx context.Context, req *pb.DiscardLostRequest) (*pb.DiscardLostResponse, error) {
+	response, err := c.discardLost.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListQuotas calls snapws.v1.StorageService.ListQuotas.
+func (c *storageServiceClient) ListQuotas(ctx context.Context, req *pb.ListQuotasRequest) (*pb.ListQuotasResponse, error) {
+	response, err := c.listQuotas.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindNamespace calls snapws.v1.StorageService.FindNamespace.
+func (c *storageServiceClient) FindNamespace(ctx context.Context, req *pb.FindNamespaceRequest) (*pb.FindNamespaceResponse, error) {
+	response, err := c.findNamespace.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListNamespaces calls snapws.v1.StorageService.ListNamespaces.
+func (c *storageServiceClient) ListNamespaces(ctx context.Context, req *pb.ListNamespacesRequest) (*pb.ListNamespacesResponse, error) {
+	response, err := c.listNamespaces.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetCellRecord calls snapws.v1.StorageService.GetCellRecord.
+func (c *storageServiceClient) GetCellRecord(ctx context.Context, req *pb.GetCellRecordRequest) (*pb.CellRecord, error) {
+	response, err := c.getCellRecord.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAncestors calls snapws.v1.StorageService.ListAncestors.
+func (c *storageServiceClient) ListAncestors(ctx context.Context, req *pb.CreationSource) (*pb.ListAncestorsResponse, error) {
+	response, err := c.listAncestors.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PlanRemotePurge calls snapws.v1.StorageService.PlanRemotePurge.
+func (c *storageServiceClient) PlanRemotePurge(ctx context.Context, req *pb.RemotePurge) (*pb.PurgePlan, error) {
+	response, err := c.planRemotePurge.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListCells calls snapws.v1.StorageService.ListCells.
+func (c *storageServiceClient) ListCells(ctx context.Context, req *pb.ListCellsRequest) (*pb.ListCellsResponse, error) {
+	response, err := c.listCells.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AddCell calls snapws.v1.StorageService.AddCell.
+func (c *storageServiceClient) AddCell(ctx context.Context, req *pb.Membership) (*pb.AddCellResponse, error) {
+	response, err := c.addCell.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -655,6 +983,8 @@ type StorageServiceHandler interface {
 	ReadEntries(context.Context, *pb.ReadEntriesRequest) (*pb.ReadEntriesResponse, error)
 	// Since version 2. Linearizable.
 	ReadHead(context.Context, *pb.ReadHeadRequest) (*pb.ReadHeadResponse, error)
+	// Since version 4. Any node answers from its own state, which may be stale.
+	ReadHeadTotals(context.Context, *pb.ReadHeadTotalsRequest) (*pb.ReadHeadTotalsResponse, error)
 	LookupRequest(context.Context, *pb.LookupRequestRequest) (*pb.LookupRequestResponse, error)
 	ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error)
 	// Since version 3. Linearizable.
@@ -662,18 +992,41 @@ type StorageServiceHandler interface {
 	// Since version 2, like FindCommittedChanges.
 	ListCheckpoints(context.Context, *pb.ListCheckpointsRequest) (*pb.ListCheckpointsResponse, error)
 	FindCommittedChanges(context.Context, *pb.FindCommittedChangesRequest) (*pb.FindCommittedChangesResponse, error)
+	// Since version 4.
+	CheckCopyGroups(context.Context, *pb.CheckCopyGroupsRequest) (*pb.CheckCopyGroupsResponse, error)
 	// Leader only. The paths with the most conflicts in its memory.
 	ListContendedPaths(context.Context, *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error)
-	// Since version 2. Leader only. An executor repeats it every 5 s, and learns whether another uses its identity.
+	// Since version 2. Leader only. An executor repeats it or its heartbeat every 5 s, and learns whether another uses its identity.
 	ReportInstance(context.Context, *pb.ReportInstanceRequest) (*pb.ReportInstanceResponse, error)
 	// Answered from this node's own view, also without a quorum.
 	GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error)
+	// Keeps a processor of the node busy for 200 ms, and times its links. Only a storage node may call it.
+	MeasureCapacity(context.Context, *pb.MeasureCapacityRequest) (*pb.NodeCapacity, error)
 	// Since version 2, like the next three.
 	ListUsage(context.Context, *pb.ListUsageRequest) (*pb.ListUsageResponse, error)
 	PlanPurge(context.Context, *pb.PurgeRequest) (*pb.PurgePlan, error)
 	// The response has only remaining.
 	ListContentHolders(context.Context, *pb.ListContentHoldersRequest) (*pb.PurgeResponse, error)
-	ListPurges(context.Context, *pb.ListPurgesRequest) (*pb.ListPurgesResponse, error)
+	// Since version 4, like the next five. It may be stale.
+	GetPurgeCounter(context.Context, *pb.GetPurgeCounterRequest) (*pb.PurgeCounter, error)
+	ListCachePurges(context.Context, *pb.ListCachePurgesRequest) (*pb.ListCachePurgesResponse, error)
+	CheckGenerations(context.Context, *pb.CheckGenerationsRequest) (*pb.CheckGenerationsResponse, error)
+	// Leader only, and only with a storage node's certificate, like the next two.
+	SubmitOrigins(context.Context, *pb.DeclareOriginsRequest) (*pb.DeclareOriginsResponse, error)
+	SubmitExecutors(context.Context, *pb.ConfirmExecutors) (*pb.ConfirmExecutorsResponse, error)
+	DiscardLost(context.Context, *pb.DiscardLostRequest) (*pb.DiscardLostResponse, error)
+	// Since version 4.
+	ListQuotas(context.Context, *pb.ListQuotasRequest) (*pb.ListQuotasResponse, error)
+	// Since version 4, like the next six.
+	FindNamespace(context.Context, *pb.FindNamespaceRequest) (*pb.FindNamespaceResponse, error)
+	ListNamespaces(context.Context, *pb.ListNamespacesRequest) (*pb.ListNamespacesResponse, error)
+	GetCellRecord(context.Context, *pb.GetCellRecordRequest) (*pb.CellRecord, error)
+	ListAncestors(context.Context, *pb.CreationSource) (*pb.ListAncestorsResponse, error)
+	PlanRemotePurge(context.Context, *pb.RemotePurge) (*pb.PurgePlan, error)
+	// Only in cell 0, like the next.
+	ListCells(context.Context, *pb.ListCellsRequest) (*pb.ListCellsResponse, error)
+	// Stores the addresses of another cell on this node. Only a storage node may call it.
+	AddCell(context.Context, *pb.Membership) (*pb.AddCellResponse, error)
 	Collect(context.Context, *pb.CollectRequest) (*pb.CollectResponse, error)
 	Verify(context.Context, *pb.VerifyRequest) (*pb.VerifyResponse, error)
 	// Leader only, and only with a storage node's certificate. A call starts a change, which
@@ -763,6 +1116,12 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("ReadHead")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceReadHeadTotalsHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceReadHeadTotalsProcedure,
+		svc.ReadHeadTotals,
+		connect.WithSchema(storageServiceMethods.ByName("ReadHeadTotals")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storageServiceLookupRequestHandler := connect.NewUnaryHandlerSimple(
 		StorageServiceLookupRequestProcedure,
 		svc.LookupRequest,
@@ -793,6 +1152,12 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("FindCommittedChanges")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceCheckCopyGroupsHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceCheckCopyGroupsProcedure,
+		svc.CheckCopyGroups,
+		connect.WithSchema(storageServiceMethods.ByName("CheckCopyGroups")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storageServiceListContendedPathsHandler := connect.NewUnaryHandlerSimple(
 		StorageServiceListContendedPathsProcedure,
 		svc.ListContendedPaths,
@@ -809,6 +1174,12 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		StorageServiceGetNodeStatusProcedure,
 		svc.GetNodeStatus,
 		connect.WithSchema(storageServiceMethods.ByName("GetNodeStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceMeasureCapacityHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceMeasureCapacityProcedure,
+		svc.MeasureCapacity,
+		connect.WithSchema(storageServiceMethods.ByName("MeasureCapacity")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storageServiceListUsageHandler := connect.NewUnaryHandlerSimple(
@@ -829,10 +1200,88 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("ListContentHolders")),
 		connect.WithHandlerOptions(opts...),
 	)
-	storageServiceListPurgesHandler := connect.NewUnaryHandlerSimple(
-		StorageServiceListPurgesProcedure,
-		svc.ListPurges,
-		connect.WithSchema(storageServiceMethods.ByName("ListPurges")),
+	storageServiceGetPurgeCounterHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceGetPurgeCounterProcedure,
+		svc.GetPurgeCounter,
+		connect.WithSchema(storageServiceMethods.ByName("GetPurgeCounter")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceListCachePurgesHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceListCachePurgesProcedure,
+		svc.ListCachePurges,
+		connect.WithSchema(storageServiceMethods.ByName("ListCachePurges")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceCheckGenerationsHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceCheckGenerationsProcedure,
+		svc.CheckGenerations,
+		connect.WithSchema(storageServiceMethods.ByName("CheckGenerations")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceSubmitOriginsHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceSubmitOriginsProcedure,
+		svc.SubmitOrigins,
+		connect.WithSchema(storageServiceMethods.ByName("SubmitOrigins")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceSubmitExecutorsHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceSubmitExecutorsProcedure,
+		svc.SubmitExecutors,
+		connect.WithSchema(storageServiceMethods.ByName("SubmitExecutors")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceDiscardLostHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceDiscardLostProcedure,
+		svc.DiscardLost,
+		connect.WithSchema(storageServiceMethods.ByName("DiscardLost")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceListQuotasHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceListQuotasProcedure,
+		svc.ListQuotas,
+		connect.WithSchema(storageServiceMethods.ByName("ListQuotas")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceFindNamespaceHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceFindNamespaceProcedure,
+		svc.FindNamespace,
+		connect.WithSchema(storageServiceMethods.ByName("FindNamespace")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceListNamespacesHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceListNamespacesProcedure,
+		svc.ListNamespaces,
+		connect.WithSchema(storageServiceMethods.ByName("ListNamespaces")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceGetCellRecordHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceGetCellRecordProcedure,
+		svc.GetCellRecord,
+		connect.WithSchema(storageServiceMethods.ByName("GetCellRecord")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceListAncestorsHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceListAncestorsProcedure,
+		svc.ListAncestors,
+		connect.WithSchema(storageServiceMethods.ByName("ListAncestors")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServicePlanRemotePurgeHandler := connect.NewUnaryHandlerSimple(
+		StorageServicePlanRemotePurgeProcedure,
+		svc.PlanRemotePurge,
+		connect.WithSchema(storageServiceMethods.ByName("PlanRemotePurge")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceListCellsHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceListCellsProcedure,
+		svc.ListCells,
+		connect.WithSchema(storageServiceMethods.ByName("ListCells")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceAddCellHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceAddCellProcedure,
+		svc.AddCell,
+		connect.WithSchema(storageServiceMethods.ByName("AddCell")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storageServiceCollectHandler := connect.NewUnaryHandlerSimple(
@@ -891,6 +1340,8 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceReadEntriesHandler.ServeHTTP(w, r)
 		case StorageServiceReadHeadProcedure:
 			storageServiceReadHeadHandler.ServeHTTP(w, r)
+		case StorageServiceReadHeadTotalsProcedure:
+			storageServiceReadHeadTotalsHandler.ServeHTTP(w, r)
 		case StorageServiceLookupRequestProcedure:
 			storageServiceLookupRequestHandler.ServeHTTP(w, r)
 		case StorageServiceListOpenMountsProcedure:
@@ -901,20 +1352,50 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceListCheckpointsHandler.ServeHTTP(w, r)
 		case StorageServiceFindCommittedChangesProcedure:
 			storageServiceFindCommittedChangesHandler.ServeHTTP(w, r)
+		case StorageServiceCheckCopyGroupsProcedure:
+			storageServiceCheckCopyGroupsHandler.ServeHTTP(w, r)
 		case StorageServiceListContendedPathsProcedure:
 			storageServiceListContendedPathsHandler.ServeHTTP(w, r)
 		case StorageServiceReportInstanceProcedure:
 			storageServiceReportInstanceHandler.ServeHTTP(w, r)
 		case StorageServiceGetNodeStatusProcedure:
 			storageServiceGetNodeStatusHandler.ServeHTTP(w, r)
+		case StorageServiceMeasureCapacityProcedure:
+			storageServiceMeasureCapacityHandler.ServeHTTP(w, r)
 		case StorageServiceListUsageProcedure:
 			storageServiceListUsageHandler.ServeHTTP(w, r)
 		case StorageServicePlanPurgeProcedure:
 			storageServicePlanPurgeHandler.ServeHTTP(w, r)
 		case StorageServiceListContentHoldersProcedure:
 			storageServiceListContentHoldersHandler.ServeHTTP(w, r)
-		case StorageServiceListPurgesProcedure:
-			storageServiceListPurgesHandler.ServeHTTP(w, r)
+		case StorageServiceGetPurgeCounterProcedure:
+			storageServiceGetPurgeCounterHandler.ServeHTTP(w, r)
+		case StorageServiceListCachePurgesProcedure:
+			storageServiceListCachePurgesHandler.ServeHTTP(w, r)
+		case StorageServiceCheckGenerationsProcedure:
+			storageServiceCheckGenerationsHandler.ServeHTTP(w, r)
+		case StorageServiceSubmitOriginsProcedure:
+			storageServiceSubmitOriginsHandler.ServeHTTP(w, r)
+		case StorageServiceSubmitExecutorsProcedure:
+			storageServiceSubmitExecutorsHandler.ServeHTTP(w, r)
+		case StorageServiceDiscardLostProcedure:
+			storageServiceDiscardLostHandler.ServeHTTP(w, r)
+		case StorageServiceListQuotasProcedure:
+			storageServiceListQuotasHandler.ServeHTTP(w, r)
+		case StorageServiceFindNamespaceProcedure:
+			storageServiceFindNamespaceHandler.ServeHTTP(w, r)
+		case StorageServiceListNamespacesProcedure:
+			storageServiceListNamespacesHandler.ServeHTTP(w, r)
+		case StorageServiceGetCellRecordProcedure:
+			storageServiceGetCellRecordHandler.ServeHTTP(w, r)
+		case StorageServiceListAncestorsProcedure:
+			storageServiceListAncestorsHandler.ServeHTTP(w, r)
+		case StorageServicePlanRemotePurgeProcedure:
+			storageServicePlanRemotePurgeHandler.ServeHTTP(w, r)
+		case StorageServiceListCellsProcedure:
+			storageServiceListCellsHandler.ServeHTTP(w, r)
+		case StorageServiceAddCellProcedure:
+			storageServiceAddCellHandler.ServeHTTP(w, r)
 		case StorageServiceCollectProcedure:
 			storageServiceCollectHandler.ServeHTTP(w, r)
 		case StorageServiceVerifyProcedure:
@@ -982,6 +1463,10 @@ func (UnimplementedStorageServiceHandler) ReadHead(context.Context, *pb.ReadHead
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ReadHead is not implemented"))
 }
 
+func (UnimplementedStorageServiceHandler) ReadHeadTotals(context.Context, *pb.ReadHeadTotalsRequest) (*pb.ReadHeadTotalsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ReadHeadTotals is not implemented"))
+}
+
 func (UnimplementedStorageServiceHandler) LookupRequest(context.Context, *pb.LookupRequestRequest) (*pb.LookupRequestResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.LookupRequest is not implemented"))
 }
@@ -1002,6 +1487,10 @@ func (UnimplementedStorageServiceHandler) FindCommittedChanges(context.Context, 
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.FindCommittedChanges is not implemented"))
 }
 
+func (UnimplementedStorageServiceHandler) CheckCopyGroups(context.Context, *pb.CheckCopyGroupsRequest) (*pb.CheckCopyGroupsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.CheckCopyGroups is not implemented"))
+}
+
 func (UnimplementedStorageServiceHandler) ListContendedPaths(context.Context, *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListContendedPaths is not implemented"))
 }
@@ -1012,6 +1501,10 @@ func (UnimplementedStorageServiceHandler) ReportInstance(context.Context, *pb.Re
 
 func (UnimplementedStorageServiceHandler) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.GetNodeStatus is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) MeasureCapacity(context.Context, *pb.MeasureCapacityRequest) (*pb.NodeCapacity, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.MeasureCapacity is not implemented"))
 }
 
 func (UnimplementedStorageServiceHandler) ListUsage(context.Context, *pb.ListUsageRequest) (*pb.ListUsageResponse, error) {
@@ -1026,8 +1519,60 @@ func (UnimplementedStorageServiceHandler) ListContentHolders(context.Context, *p
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListContentHolders is not implemented"))
 }
 
-func (UnimplementedStorageServiceHandler) ListPurges(context.Context, *pb.ListPurgesRequest) (*pb.ListPurgesResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListPurges is not implemented"))
+func (UnimplementedStorageServiceHandler) GetPurgeCounter(context.Context, *pb.GetPurgeCounterRequest) (*pb.PurgeCounter, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.GetPurgeCounter is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) ListCachePurges(context.Context, *pb.ListCachePurgesRequest) (*pb.ListCachePurgesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListCachePurges is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) CheckGenerations(context.Context, *pb.CheckGenerationsRequest) (*pb.CheckGenerationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.CheckGenerations is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) SubmitOrigins(context.Context, *pb.DeclareOriginsRequest) (*pb.DeclareOriginsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.SubmitOrigins is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) SubmitExecutors(context.Context, *pb.ConfirmExecutors) (*pb.ConfirmExecutorsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.SubmitExecutors is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) DiscardLost(context.Context, *pb.DiscardLostRequest) (*pb.DiscardLostResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.DiscardLost is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) ListQuotas(context.Context, *pb.ListQuotasRequest) (*pb.ListQuotasResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListQuotas is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) FindNamespace(context.Context, *pb.FindNamespaceRequest) (*pb.FindNamespaceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.FindNamespace is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) ListNamespaces(context.Context, *pb.ListNamespacesRequest) (*pb.ListNamespacesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListNamespaces is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) GetCellRecord(context.Context, *pb.GetCellRecordRequest) (*pb.CellRecord, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.GetCellRecord is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) ListAncestors(context.Context, *pb.CreationSource) (*pb.ListAncestorsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListAncestors is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) PlanRemotePurge(context.Context, *pb.RemotePurge) (*pb.PurgePlan, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.PlanRemotePurge is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) ListCells(context.Context, *pb.ListCellsRequest) (*pb.ListCellsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListCells is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) AddCell(context.Context, *pb.Membership) (*pb.AddCellResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.AddCell is not implemented"))
 }
 
 func (UnimplementedStorageServiceHandler) Collect(context.Context, *pb.CollectRequest) (*pb.CollectResponse, error) {

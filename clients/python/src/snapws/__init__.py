@@ -7,7 +7,9 @@ with snapws.Client() as client, client.mount("notes") as mount:
 
 from ._async import AsyncClient, AsyncMount
 from ._checkpoints import Checkpoint, CheckpointResult, DrainResult, MountCheckpoint
-from ._files import FileInfo, Listing, ReadResult
+from ._files import Deletion, FileInfo, Listing, ReadResult, Write
+from ._listing import Quota
+from ._namespaces import Namespace
 from ._protocol import Reservation
 from ._purge import ContentHolder, PurgeResult, Usage
 from ._rerun import CommitOptions, MountOptions
@@ -20,6 +22,7 @@ from .errors import (
     BaseReadFailedError,
     BusyError,
     ConflictError,
+    HistoryLostError,
     InternalError,
     InvalidArgumentError,
     LimitExceededError,
@@ -28,10 +31,13 @@ from .errors import (
     OutcomeUnknownError,
     PermissionDeniedError,
     SnapwsError,
+    SupersededError,
     UnavailableError,
     UncommittedChangesError,
 )
 from .results import (
+    AbortResult,
+    CellStatus,
     Change,
     CleanupResult,
     ClusterStatus,
@@ -61,6 +67,7 @@ from .results import (
 )
 
 __all__ = [
+    "AbortResult",
     "AlreadyExistsError",
     "AsyncClient",
     "AsyncMount",
@@ -68,6 +75,7 @@ __all__ = [
     "BaseExpiredError",
     "BaseReadFailedError",
     "BusyError",
+    "CellStatus",
     "Change",
     "Checkpoint",
     "CheckpointResult",
@@ -83,9 +91,11 @@ __all__ = [
     "ContentHolder",
     "CreateResult",
     "DeletedWorkspace",
+    "Deletion",
     "DrainResult",
     "FileInfo",
     "Generation",
+    "HistoryLostError",
     "InternalError",
     "InvalidArgumentError",
     "KeptMount",
@@ -97,6 +107,7 @@ __all__ = [
     "MountCheckpoint",
     "MountInfo",
     "MountOptions",
+    "Namespace",
     "NoSpaceError",
     "Node",
     "NotFoundError",
@@ -107,6 +118,7 @@ __all__ = [
     "Progress",
     "ProtectedPaths",
     "PurgeResult",
+    "Quota",
     "ReadResult",
     "RebaseResult",
     "Reservation",
@@ -115,10 +127,12 @@ __all__ = [
     "SkippedPath",
     "SnapwsError",
     "Status",
+    "SupersededError",
     "UnavailableError",
     "UncommittedChangesError",
     "UnreportedCommit",
     "Usage",
     "WatchEvent",
     "Workspace",
+    "Write",
 ]

@@ -4,14 +4,14 @@ import asyncio
 import contextlib
 import functools
 import inspect
-from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
+from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Mapping
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
 
-from . import _checkpoints, _files, _maintenance, _purge, _rerun, _watch
+from . import _checkpoints, _files, _listing, _maintenance, _namespaces, _proposals, _purge, _rerun, _watch
 from . import _operations as operations
 from ._base import BaseClient, BaseMount, copy_documentation
 from ._protocol import MAX_WAIT_SECONDS, Operation, Stream, StrPath, Wait, Work, execute
-from .results import MountInfo
+from .results import MountInfo, Workspace
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -96,7 +96,8 @@ class AsyncClient(BaseClient):
     """
 
     async def close(self) -> None:
-        """Do nothing: no connection outlives its call. Mounts are not affected."""
+        """Close the idle connections to a gateway. Mounts are not affected, and the client stays usable."""
+        self._close_idle_connections()
 
     async def __aenter__(self) -> Self:
         return self
@@ -133,12 +134,26 @@ class AsyncClient(BaseClient):
             while message := await self._execute(stream.receive()):
                 yield _watch.decode_event(message)
 
+    async def iterate_workspaces(
+        self, *, prefix: str = "", labels: Mapping[str, str] | None = None, after: str = "", limit: int = 0
+    ) -> AsyncGenerator[Workspace, None]:
+        """Like list_workspaces, but hold one page at a time. The client's timeout bounds each page."""
+        pager = _listing.WorkspacePager(prefix, labels, after, limit)
+        while pager.has_more:
+            for workspace in await self._execute(pager.read_page()):
+                yield workspace
+
     mount = _expose_mount(operations.mount)
     create = _expose(operations.create)
     compare_source = _expose(operations.compare_source)
     list_protected_paths = _expose(operations.list_protected_paths)
     fork = _expose(operations.fork)
-    list_workspaces = _expose(operations.list_workspaces)
+    list_workspaces = _expose(_listing.list_workspaces)
+    update_labels = _expose(_listing.update_labels)
+    set_quota = _expose(_listing.set_quota)
+    list_quotas = _expose(_listing.list_quotas)
+    create_namespace = _expose(_namespaces.create_namespace)
+    list_namespaces = _expose(_namespaces.list_namespaces)
     list_deleted_workspaces = _expose(operations.list_deleted_workspaces)
     delete = _expose(operations.delete)
     undelete = _expose(operations.undelete)
@@ -149,9 +164,12 @@ class AsyncClient(BaseClient):
     get_rules = _expose(operations.get_rules)
     set_rules = _expose(operations.set_rules)
     update_rules = _expose(operations.update_rules)
+    update_configuration = _expose(operations.update_configuration)
     list_mounts = _expose(operations.list_mounts)
     get_status = _expose(operations.get_status)
+    check = _expose(operations.check)
     commit = _expose(operations.commit)
+    abort_commit = _expose(operations.abort_commit)
     rebase = _expose(operations.rebase)
     unmount = _expose(operations.unmount)
     read_log = _expose(operations.read_log)
@@ -159,6 +177,7 @@ class AsyncClient(BaseClient):
     read_patch = _expose(_files.read_patch)
     list_files = _expose(_files.list_files)
     read_file = _expose(_files.read_file)
+    commit_files = _expose(_files.commit_files)
     put = _expose(_files.put)
     create_from_tar = _expose(_files.create_from_tar)
     restore = _expose(operations.restore)
@@ -171,6 +190,7 @@ class AsyncClient(BaseClient):
     collect = _expose(operations.collect)
     verify = _expose(operations.verify)
     get_cluster_status = _expose(operations.get_cluster_status)
+    check_stop = _expose(operations.check_stop)
     run = _expose(_rerun.run)
     reserve = _expose(operations.reserve)
     drain = _expose(_maintenance.drain)
@@ -178,6 +198,9 @@ class AsyncClient(BaseClient):
     checkpoint = _expose(_checkpoints.checkpoint)
     list_checkpoints = _expose(_checkpoints.list_checkpoints)
     delete_checkpoint = _expose(_checkpoints.delete_checkpoint)
+    diff_checkpoint = _expose(_proposals.diff_checkpoint)
+    read_checkpoint_patch = _expose(_proposals.read_checkpoint_patch)
+    merge = _expose(_proposals.merge)
     renew = _expose(operations.renew)
     cancel_drain = _expose(_maintenance.cancel_drain)
     cleanup = _expose(_maintenance.cleanup)
@@ -202,6 +225,8 @@ class AsyncMount(BaseMount):
     checkpoint = _bind(_checkpoints.checkpoint)
     renew = _bind(operations.renew)
     get_status = _bind(operations.get_status)
+    check = _bind(operations.check)
     commit = _bind(operations.commit)
+    abort_commit = _bind(operations.abort_commit)
     rebase = _bind(operations.rebase)
     unmount = _bind(operations.unmount)

@@ -1,7 +1,7 @@
 """Checkpoints: stored copies of a mount with its uncommitted changes."""
 
 import base64
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
 
@@ -22,6 +22,8 @@ class Checkpoint:
     mount_id: str
     created_time: datetime
     expires_time: datetime
+    proposal: bool = field(default=False, kw_only=True)
+    """Its merge deletes it."""
 
 
 @dataclass(frozen=True)
@@ -55,15 +57,22 @@ def _decode_checkpoint(message: Message) -> Checkpoint:
         mount_id=message["mountId"],
         created_time=operations._get_time(message, "createdNs"),
         expires_time=operations._get_time(message, "expiresNs"),
+        proposal=message.get("isProposal", False),
     )
 
 
-def checkpoint(directory: StrPath, *, ttl: Duration | None = None) -> Operation[CheckpointResult]:
+def checkpoint(
+    directory: StrPath, *, ttl: Duration | None = None, propose: bool = False
+) -> Operation[CheckpointResult]:
     """Store all that the mount shows, as durably as a commit, for ttl (by default the cluster's retention).
 
     It makes no generation, and cannot conflict. mount(checkpoint=...) resumes it on any executor.
+    propose makes a proposal, which by default lasts until it is merged or deleted.
     """
-    request = {"directory": operations._encode_directory(directory), "ttlNs": encode_duration(ttl)}
+    request: Message = {"directory": operations._encode_directory(directory), "ttlNs": encode_duration(ttl)}
+    if propose:
+        request["isProposal"] = True
+    yield from operations._repeat_final_call(operations._encode_directory(directory))
     response = yield Call("Checkpoint", request, is_mutation=True)
     fields = vars(_decode_checkpoint(response["checkpoint"]))
     return CheckpointResult(**fields, skipped=operations._get_skipped(response))

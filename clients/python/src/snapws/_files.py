@@ -3,6 +3,9 @@
 import base64
 import contextlib
 import io
+import os
+import stat
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import BinaryIO, Literal
@@ -61,20 +64,35 @@ def _copy_data(message: Message, output: BinaryIO) -> int:
 
 
 def list_files(
-    workspace: str, path: StrPath = "", *, generation: int = 0, recursive: bool = False
+    workspace: str, path: StrPath = "", *, generation: int = 0, checkpoint: str = "", recursive: bool = False
 ) -> Operation[Listing]:
-    """List a directory of a generation (0 for the newest) in path order, or the one entry of a file or link."""
+    """List a directory of a generation (0 for the newest) in path order, or the one entry of a file or link.
+
+    checkpoint is the ID of a checkpoint to read instead, without its excluded paths.
+    The result then has its base as generation, and no generation_id.
+    """
     pages: list[Message] = []
     request = {"workspace": workspace, "path": operations._encode_path(path), "generation": generation}
+    request |= operations._encode_checkpoint(checkpoint)
     yield Call("ListFiles", request | {"recursive": recursive}, receive=pages.append)
     entries = [_decode_file(item) for page in pages for item in page.get("entries", [])]
     return Listing(operations._get_generation(pages[0]), entries, *operations._get_ids(pages[0]))
 
 
 def read_file(
-    workspace: str, path: StrPath, output: BinaryIO, *, generation: int = 0, offset: int = 0, length: int | None = None
+    workspace: str,
+    path: StrPath,
+    output: BinaryIO,
+    *,
+    generation: int = 0,
+    checkpoint: str = "",
+    offset: int = 0,
+    length: int | None = None,
 ) -> Operation[ReadResult]:
-    """Write a file of a generation (0 for the newest), or a range of it, to output. No symbolic link is followed."""
+    """Write a file of a generation (0 for the newest), or a range of it, to output. No symbolic link is followed.
+
+    checkpoint is as in list_files.
+    """
     result = ReadResult(0, 0, 0)
 
     def receive(message: Message) -> None:
@@ -84,6 +102,7 @@ def read_file(
         result = ReadResult(operations._get_generation(message), size, file_size, *operations._get_ids(message))
 
     request = {"workspace": workspace, "path": operations._encode_path(path), "generation": generation}
+    request |= operations._encode_checkpoint(checkpoint)
     yield Call("ReadFile", request | {"offset": offset, "length": length}, receive=receive)
     return result
 
@@ -94,13 +113,14 @@ def read_patch(workspace: str, from_generation: int, to_generation: int, output:
     yield Call("ReadPatch", request, receive=lambda message: _copy_data(message, output))
 
 
-def _send_upload(method: str, request: Message, upload: BinaryIO) -> Operation[Message]:
-    """After a failure, rewind an upload that can seek, so that a repeat sends the same bytes."""
+def _send_upload(method: str, request: Message, *parts: Message | BinaryIO) -> Operation[Message]:
+    """After a failure, rewind each file that can seek, so that a repeat sends the same bytes."""
     with contextlib.ExitStack() as on_failure:
-        with contextlib.suppress(AttributeError, OSError, ValueError):
-            if upload.seekable():
-                on_failure.callback(_rewind_upload, upload, upload.tell())
-        response: Message = yield Call(method, request, is_mutation=True, upload=upload)
+        for part in parts:
+            with contextlib.suppress(AttributeError, OSError, ValueError):
+                if not isinstance(part, dict) and part.seekable():
+                    on_failure.callback(_rewind_upload, part, part.tell())
+        response: Message = yield Call(method, request, is_mutation=True, upload=parts)
         on_failure.pop_all()
     return response
 
@@ -110,6 +130,103 @@ def _rewind_upload(upload: BinaryIO, offset: int) -> None:
         upload.seek(offset)
 
 
+def _is_pipe(content: object) -> bool:
+    with contextlib.suppress(OSError, ValueError):  # A file in memory has no descriptor.
+        if isinstance(content, io.IOBase):
+            return stat.S_IFMT(os.fstat(content.fileno()).st_mode) in (stat.S_IFIFO, stat.S_IFSOCK)
+    return False
+
+
+@dataclass(frozen=True)
+class Write:
+    """A change of commit_files. It creates missing directories."""
+
+    path: StrPath
+    content: bytes | BinaryIO
+    mode: int | None = None
+    """The permission bits. The default is those of the existing file, else 0o644."""
+
+
+@dataclass(frozen=True)
+class Deletion:
+    """A change of commit_files. It deletes a file or a symbolic link, and with recursive also a directory."""
+
+    path: StrPath
+    recursive: bool = False
+
+
+def _encode_change(change: Write | Deletion) -> Message:
+    fields: Message
+    if isinstance(change, Write):
+        fields = {} if change.mode is None else {"mode": change.mode}
+    elif isinstance(change, Deletion):
+        fields = {"delete": True, "recursive": True} if change.recursive else {"delete": True}
+    else:
+        raise InvalidArgumentError(f"a change is a {type(change).__name__}, expected a Write or a Deletion")
+    return {"path": operations._encode_path(change.path), **fields}
+
+
+def _open_content(content: bytes | BinaryIO, *, accept_pipe: bool) -> BinaryIO:
+    if isinstance(content, bytes | bytearray):
+        return io.BytesIO(content)
+    if isinstance(content, io.TextIOBase) or not hasattr(content, "read"):
+        raise InvalidArgumentError(f"content is a {type(content).__name__}, expected bytes or a binary file")
+    if not accept_pipe and _is_pipe(content):
+        raise InvalidArgumentError(
+            "content is a pipe, which also ends if its writer fails: "
+            "pass the result of subprocess.check_output, or accept_pipe=True to commit whatever arrives"
+        )
+    return content
+
+
+def commit_files(
+    workspace: str,
+    changes: Iterable[Write | Deletion],
+    *,
+    base_generation: int,
+    generation_id: str = "",
+    workspace_id: str = "",
+    merge: operations.MergeMode | None = None,
+    require_unchanged: Iterable[StrPath] = (),
+    require_head: bool = False,
+    accept_pipe: bool = False,
+    message: str = "",
+    author: str = "",
+    request_id: str = "",
+) -> Operation[CommitResult]:
+    """Apply changes to base_generation in order, and commit all or none, as a mount of that generation would.
+
+    Only a repeat with the same request_id resolves OutcomeUnknownError.
+    With the workspace_id of the result that gave base_generation, another workspace of that name raises NotFoundError.
+    Its generation_id is required: another generation of that number, as after a restore, raises BaseExpiredError.
+    """
+    if type(base_generation) is not int or not 0 <= base_generation < 2**64:
+        raise InvalidArgumentError(f"base_generation is {base_generation!r}, expected a generation number")
+    request = {
+        "workspace": workspace,
+        "baseGeneration": base_generation,
+        "message": message,
+        "author": author,
+        "requestKey": request_id,
+    } | operations._encode_ids(base_generation, workspace_id, generation_id)
+    required_paths = operations._encode_paths(require_unchanged)
+    files: list[Message] = []
+    parts: list[Message | BinaryIO] = []
+    for change in changes:
+        files.append(_encode_change(change))
+        parts.append({"file": files[-1]})
+        if isinstance(change, Write):
+            parts.append(_open_content(change.content, accept_pipe=accept_pipe))
+    if len(files) == 1 and files[0].keys() <= {"path", "delete"} and not (merge or required_paths or require_head):
+        # An executor of release 53cc2b5 serves this form too.
+        response = yield from _send_upload("Put", {"put": request | files[0]}, *parts[1:])
+    else:
+        merge_mode = operations._encode_merge(merge)
+        request |= {"merge": merge_mode, "requireUnchanged": required_paths, "requireHead": require_head}
+        response = yield from _send_upload("CommitFiles", {"commitFiles": request}, *parts)
+    return operations._decode_commit(response)
+
+
 def put(
     workspace: str,
     path: StrPath,
@@ -117,36 +234,41 @@ def put(
     *,
     base_generation: int,
     delete: bool = False,
+    merge: operations.MergeMode | None = None,
+    require_unchanged: Iterable[StrPath] = (),
+    require_head: bool = False,
+    accept_pipe: bool = False,
     message: str = "",
     author: str = "",
     request_id: str = "",
     workspace_id: str = "",
     generation_id: str = "",
 ) -> Operation[CommitResult]:
-    """Commit content as the file at path, or delete the file, unless a generation after base_generation changed it.
-
-    Missing directories are created. Only a repeat with the same request_id resolves OutcomeUnknownError.
-    With the workspace_id of the result that gave base_generation, another workspace of that name raises NotFoundError.
-    With its generation_id, another generation of that number, as after a restore, raises BaseExpiredError.
-    """
-    if delete != (content is None) or isinstance(content, str | io.TextIOBase):
+    """Like commit_files, for one change: write content to the file at path, or delete that file."""
+    if delete != (content is None):
         raise InvalidArgumentError("expected either delete=True, or content as bytes or a binary file")
-    if type(base_generation) is not int or not 0 <= base_generation < 2**64:
-        raise InvalidArgumentError(f"base_generation is {base_generation!r}, expected a generation number")
-    request = {
-        "workspace": workspace,
-        "path": operations._encode_path(path),
-        "baseGeneration": base_generation,
-        "delete": delete,
-        "message": message,
-        "author": author,
-        "requestKey": request_id,
-    } | operations._encode_ids(workspace_id, generation_id)
-    upload = io.BytesIO(content or b"") if content is None or isinstance(content, bytes | bytearray) else content
-    return operations._decode_commit((yield from _send_upload("Put", {"put": request}, upload)))
+    return (
+        yield from commit_files(
+            workspace,
+            [Deletion(path) if content is None else Write(path, content)],
+            base_generation=base_generation,
+            generation_id=generation_id,
+            workspace_id=workspace_id,
+            merge=merge,
+            require_unchanged=require_unchanged,
+            require_head=require_head,
+            accept_pipe=accept_pipe,
+            message=message,
+            author=author,
+            request_id=request_id,
+        )
+    )
 
 
-def create_from_tar(workspace: str, archive: BinaryIO, *, request_id: str = "") -> Operation[CreateResult]:
+def create_from_tar(
+    workspace: str, archive: BinaryIO, *, profile: str = "", request_id: str = ""
+) -> Operation[CreateResult]:
     """Create a workspace from a tar archive, plain or compressed with gzip or zstd."""
-    request = {"create": {"workspace": workspace, "requestKey": request_id}}
-    return operations._decode_created((yield from _send_upload("CreateFromTar", request, archive)))
+    request = {"create": {"workspace": workspace, "profile": profile, "requestKey": request_id}}
+    response = yield from _send_upload("CreateFromTar", request, archive)
+    return operations._decode_created(operations._check_profile(response, profile))

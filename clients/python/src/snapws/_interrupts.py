@@ -1,11 +1,11 @@
 """The clean-up after an exception from a signal handler, which can bypass the exception handlers of an operation."""
 
+from datetime import UTC, datetime
 from pathlib import Path
 
 from . import _operations as operations
 from . import errors
 from ._protocol import Call, Message, Operation, Shielded
-from ._request_record import write_ttl_removal
 
 
 class MountTracker:
@@ -15,7 +15,8 @@ class MountTracker:
         self._removes_ttl = removes_ttl
         self._mount_calls: dict[Path, Call] = {}
         """The calls whose mounts may exist, oldest first."""
-        self._expiring_mount_ids: dict[Path, str] = {}
+        self._expiry_times: dict[Path, datetime] = {}
+        """The earliest expiry of each mount whose TTL is not known to be removed."""
         self._committed_generations: dict[Path, int] = {}
 
     def record_call(self, call: Call, response: Message | None) -> None:
@@ -29,11 +30,12 @@ class MountTracker:
                 self._mount_calls[resolved_path] = call
                 del self._mount_calls[path]
             if self._removes_ttl and "ttlNs" in response:
-                self._expiring_mount_ids[resolved_path] = response["mountId"]
+                expiry_ns = int(response["mountedNs"]) + int(response["ttlNs"])
+                self._expiry_times[resolved_path] = datetime.fromtimestamp(expiry_ns / 1e9, UTC)
         elif call.method == "Commit" and response.get("changed"):
             self._committed_generations[path] = int(response["generation"])
         elif call.method == "Renew" and "ttlNs" not in response:
-            self._expiring_mount_ids.pop(path, None)
+            self._expiry_times.pop(path, None)
         elif call.method in ("Unmount", "CancelMount"):
             if call.message.get("discard"):
                 self._committed_generations.pop(path, None)
@@ -55,8 +57,11 @@ class MountTracker:
                         errors.note_left_mount(error, path)
                     else:
                         errors.note_kept_mount(error, path)
-            if mount_id := self._expiring_mount_ids.get(path):
-                write_ttl_removal(path, mount_id)
+            if path in self._expiry_times and not vars(error).get("kept_until"):
+                try:
+                    yield from operations.renew(path, ttl=0)
+                except errors.SnapwsError:
+                    errors.note_expiry(error, self._expiry_times.get(path))
         for path, generation in self._committed_generations.items():
             if path not in self._mount_calls:  # Otherwise the result can be that of an earlier request of the mount.
                 errors.note_committed(error, generation)

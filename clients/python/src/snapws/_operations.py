@@ -5,7 +5,6 @@ import contextlib
 import errno
 import io
 import os
-import tempfile
 import uuid
 from collections.abc import Iterable, Mapping
 from dataclasses import asdict
@@ -26,11 +25,12 @@ from ._protocol import (
     UnimplementedCallError,
     encode_duration,
 )
-from ._request_record import write_acknowledgement, write_request_record, write_revocation
+from ._runroot import create_run_root
 from .errors import (
     InvalidArgumentError,
     NotFoundError,
     OutcomeUnknownError,
+    PermissionDeniedError,
     SnapwsError,
     UnavailableError,
     note_committed,
@@ -38,11 +38,12 @@ from .errors import (
 )
 
 MergeMode: TypeAlias = Literal["text", "union"]
+Deletions: TypeAlias = Literal["keep", "restore"]
 ReplayedChanges: TypeAlias = Literal["refuse", "skip", "save"]
 Expiry: TypeAlias = Literal["checkpoint", "discard"]
 _MERGE_MODES = {None: "MERGE_MODE_NONE", "text": "MERGE_MODE_TEXT", "union": "MERGE_MODE_UNION"}
 DEFAULT_TTL = timedelta(hours=1)
-"""That of a with block and of a run. An executor of the previous release may ignore it."""
+"""That of a with block and of a run."""
 
 
 def _encode_path(path: StrPath) -> str:
@@ -85,17 +86,6 @@ def _encode_merge(merge: MergeMode | None) -> str:
     return _MERGE_MODES[merge]
 
 
-def _require_current_executor(feature: str) -> Operation[None]:
-    """Precede a call with an option that an executor of the previous release would ignore, as it lacks this call."""
-    try:
-        yield Call("AcknowledgeCommit", {})
-    except UnimplementedCallError as error:
-        raise InvalidArgumentError(f"the executor is of a release that lacks {feature}") from error
-    except SnapwsError as error:
-        if error.retryable:
-            raise
-
-
 def _get_path(message: Message, key: str = "path") -> str:
     return os.fsdecode(base64.b64decode(message.get(key, "")))
 
@@ -105,14 +95,16 @@ def get_directory(message: Message) -> Path:
 
 
 def _encode_id(kind: str, text: str) -> Message:
-    """Return the request's field, or no field for an empty ID, since the previous executor refuses unknown fields."""
+    """Return the request's field, or no field for an empty ID."""
     try:
         return {f"{kind}Id": base64.b64encode(bytes.fromhex(text)).decode()} if text else {}
     except ValueError as error:
         raise InvalidArgumentError(f"{kind}_id is {text!r}, expected hexadecimal digits") from error
 
 
-def _encode_ids(workspace_id: str, generation_id: str) -> Message:
+def _encode_ids(generation: int | None, workspace_id: str, generation_id: str) -> Message:
+    if generation and not generation_id:
+        raise InvalidArgumentError(f"generation_id is empty, expected the one that came with generation {generation}")
     return _encode_id("workspace", workspace_id) | _encode_id("generation", generation_id)
 
 
@@ -142,12 +134,19 @@ def _get_changes(message: Message) -> list[results.Change]:
 
 def _decode_created(message: Message) -> results.CreateResult:
     replayed = message.get("replayed", False)
-    return results.CreateResult(message["workspace"], _get_generation(message), _get_skipped(message), replayed)
+    return results.CreateResult(
+        message["workspace"],
+        _get_generation(message),
+        _get_skipped(message),
+        replayed,
+        _get_id(message, "generationId"),
+    )
 
 
 def _decode_mount(message: Message) -> results.MountInfo:
     return results.MountInfo(
         mount_id=message["mountId"],
+        generation_id=_get_id(message, "generationId"),
         path=Path(_get_path(message, "directory")),
         workspace=message["workspace"],
         generation=_get_generation(message),
@@ -163,6 +162,7 @@ def _decode_mount(message: Message) -> results.MountInfo:
         timings=message.get("timings", {}),
         cgroup=Path(_get_path(message, "cgroup")) if message.get("cgroup") else None,
         checkpoint=message.get("checkpoint", ""),
+        read_tracking=message.get("readTracking", ""),
         ttl=timedelta(microseconds=int(message["ttlNs"]) / 1000) if "ttlNs" in message else None,
     )
 
@@ -180,17 +180,23 @@ def _decode_generation(message: Message) -> results.Generation:
         entry_count=int(message.get("entryCount", 0)),
         total_bytes=int(message.get("totalBytes", 0)),
         labels=message.get("labels", {}),
+        generation_id=_get_id(message, "generationId"),
+        subject=message.get("subject", ""),
+        source=message.get("source", ""),
+        source_generation=int(message.get("sourceGeneration", 0)),
     )
 
 
 def _decode_node(message: Message) -> results.Node:
+    membership = message.get("memberStatus", "VOTER").removeprefix("MEMBER_STATUS_").lower()
     return results.Node(
         name=message["name"],
         zone=message["zone"],
         state=message["state"],
         address=message.get("address", ""),
         applied_index=int(message.get("appliedIndex", 0)),
-        membership=message.get("memberStatus", "VOTER").removeprefix("MEMBER_STATUS_").lower(),
+        membership="demoted" if message.get("isDemoted") and membership == "voter" else membership,
+        cell=message.get("cell", 0),
     )
 
 
@@ -212,15 +218,34 @@ def _decode_rules(message: Message) -> results.PathRules:
         exclude=message.get("exclude", []),
         merge=[results.MergeRule(rule["glob"], rule["mode"]) for rule in message.get("merge", [])],
         max_bytes=int(message.get("maxBytes", 0)),
+        track_reads=message.get("trackReads", []),
+        git_checkout=message.get("gitCheckout") or "shared",
+        git_shared=message.get("gitShared", []),
+        regenerable_if_ignored=message.get("regenerableIfIgnored", []),
+        labels=message.get("labels", {}),
     )
 
 
-def create(workspace: str, *, source: StrPath | None = None, request_id: str = "") -> Operation[results.CreateResult]:
-    """Create a workspace at generation 1, empty or as a copy of the directory source."""
-    message = {"workspace": workspace, "requestKey": request_id}
+def _check_profile(response: Message, profile: str) -> Message:
+    if response.get("profile", "") != profile:
+        raise InvalidArgumentError(
+            f"workspace {response.get('workspace')!r} exists without the profile {profile!r}, "
+            "which its executor is too old to know"
+        )
+    return response
+
+
+def create(
+    workspace: str, *, source: StrPath | None = None, profile: str = "", request_id: str = ""
+) -> Operation[results.CreateResult]:
+    """Create a workspace at generation 1, empty or as a copy of the directory source.
+
+    profile is as in update_configuration.
+    """
+    message = {"workspace": workspace, "profile": profile, "requestKey": request_id}
     if source is not None:
         message["sourceDirectory"] = _encode_directory(source)
-    return _decode_created((yield Call("Create", message, is_mutation=True)))
+    return _decode_created(_check_profile((yield Call("Create", message, is_mutation=True)), profile))
 
 
 def compare_source(workspace: str, source: StrPath) -> Operation[results.Comparison]:
@@ -245,6 +270,7 @@ def mount(
     *,
     generation: int = 0,
     read_only: bool = False,
+    complete: bool = False,
     lazy: bool = False,
     size_limit: int = 0,
     owner: tuple[int, int] | None = None,
@@ -252,20 +278,25 @@ def mount(
     mount_socket: StrPath | None = None,
     cgroup: StrPath | None = None,
     checkpoint: str = "",
+    track_reads: Iterable[str] = (),
     ttl: Duration | None = None,
     on_expiry: Expiry = "checkpoint",
     reservation: Reservation | None = None,
     request_id: str = "",
+    _run_preconditions: tuple[Iterable[StrPath], bool] | None = None,
+    _requires_review: bool = False,
 ) -> Operation[results.MountInfo]:
     """Mount a private snapshot of a generation (0 for the newest).
 
-    directory must be absent or empty, and defaults to a new one in the temporary directory.
-    It returns when every byte is local. With lazy it returns earlier, and content arrives on demand.
-    Writes beyond size_limit bytes fail with ENOSPC. 0 is the executor's default.
+    directory must be absent or empty, and defaults to a new one in this user's run root.
+    Content arrives on demand where the executor can make that safe. With complete it returns when every byte is local.
+    With lazy it is on demand on any kernel, and needs the device server until its end.
+    Writes beyond size_limit bytes fail with EDQUOT. 0 is the executor's default.
     owner is the UID and GID of the files, and defaults to the caller.
     mount_socket is where to create a socket for the run, which serves only this mount and its workspace.
     cgroup is the directory of the run's cgroup, which a live rebase and allow_open_files freeze for an instant.
     checkpoint is the ID of one to resume. The mount has its generation and its uncommitted changes.
+    track_reads has globs. Each match that the run reads or lists is a precondition of the mount's commits.
     ttl ends the mount once it has not been renewed for that long and is unused, and on_expiry says what becomes
     of its changes. A with block renews it, and makes it an hour by default. 0 is none.
     reservation is that of the rerun that uses the mount. No commit of the mount waits for it.
@@ -273,10 +304,12 @@ def mount(
     """
     if on_expiry not in get_args(Expiry):
         raise InvalidArgumentError(f"on_expiry is {on_expiry!r}, expected 'checkpoint' or 'discard'")
+    if complete and lazy:
+        raise InvalidArgumentError("complete and lazy exclude each other")
     if directory is None:
         # A repeat with the same request_id must name the same directory.
         name = uuid.uuid5(uuid.NAMESPACE_URL, ascii((workspace, request_id))) if request_id else uuid.uuid4()
-        directory = Path(tempfile.gettempdir(), f"snapws-mount-{name.hex}")
+        directory = create_run_root() / f"snapws-mount-{name.hex}"
     _check_not_working_directory(directory)
     message = {
         "workspace": workspace,
@@ -284,6 +317,7 @@ def mount(
         "generation": generation,
         "readOnly": read_only,
         "lazy": lazy,
+        "prefersOnDemand": not complete,
         "sizeLimit": size_limit,
         "reservationId": reservation.reservation_id if reservation else "",
         "owner": owner and {"uid": owner[0], "gid": owner[1]},
@@ -291,23 +325,26 @@ def mount(
         "mountSocket": "" if mount_socket is None else _encode_directory(mount_socket),
         "requestKey": request_id,
     }
+    if _run_preconditions:
+        paths, requires_head = _run_preconditions
+        message["runPreconditions"] = {"requireUnchanged": _encode_paths(paths), "requireHead": requires_head}
+    if _requires_review:
+        message["requiresReview"] = True
+    if isinstance(track_reads, str):
+        raise InvalidArgumentError(f"track_reads is the string {track_reads!r}, expected a list of globs")
+    if globs := list(track_reads):
+        message["trackReads"] = globs
     if cgroup is not None:
         message["cgroup"] = _encode_directory(cgroup)
     message |= {"checkpoint": checkpoint, "ttlNs": encode_duration(ttl), "discardsOnExpiry": on_expiry == "discard"}
-    info = _decode_mount((yield from _send_mount(Call("Mount", message, is_mutation=True))))
-    if info.checkpoint != checkpoint or (ttl and ttl is not DEFAULT_TTL and info.ttl is None and not info.replayed):
-        yield from unmount(info.path)
-        raise InvalidArgumentError("the executor is of a release that has neither checkpoints nor TTLs")
-    if size_limit and not info.size_limit:
-        yield from unmount(info.path)
-        raise InvalidArgumentError("the executor is of a release that has no size limits")
-    if mount_socket is not None and info.mount_socket is None:
-        yield from unmount(info.path)
-        raise InvalidArgumentError("the executor is of a release that has no mount sockets")
-    if cgroup is not None and info.cgroup is None:
-        yield from unmount(info.path)
-        raise InvalidArgumentError("the executor is of a release that cannot freeze a cgroup")
-    return info
+    try:
+        response = yield from _send_mount(Call("Mount", message, is_mutation=True))
+    except InvalidArgumentError as error:
+        if not _run_preconditions or "runPreconditions" not in str(error):
+            raise
+        del message["runPreconditions"]  # An executor of the previous release refuses the field.
+        response = yield from _send_mount(Call("Mount", message, is_mutation=True))
+    return _decode_mount(response)
 
 
 def _send_mount(call: Call) -> Operation[Message]:
@@ -351,6 +388,15 @@ def get_status(directory: StrPath) -> Operation[results.Status]:
     return results.Status(_get_generation(response), _get_changes(response), _get_skipped(response), problem)
 
 
+def check(directory: StrPath, paths: Iterable[StrPath] = ()) -> Operation[int]:
+    """Raise ConflictError if another commit has changed one of paths, a tracked read, or a path that the mount changed.
+
+    paths are as in require_unchanged. It commits nothing, and returns the generation in which all were current.
+    """
+    request = {"directory": _encode_directory(directory), "paths": _encode_paths(paths)}
+    return _get_generation((yield Call("Check", request)))
+
+
 def commit(
     directory: StrPath,
     message: str = "",
@@ -360,8 +406,12 @@ def commit(
     paths: Iterable[StrPath] | None = None,
     require_unchanged: Iterable[StrPath] = (),
     require_head: bool = False,
+    save: Iterable[StrPath] = (),
+    omit: Iterable[StrPath] = (),
     allow_open_files: bool = False,
     accept_torn_files: bool = False,
+    accept_superseded: bool = False,
+    accept_stale_reads: bool = False,
     to_fork: str = "",
     request_id: str = "",
     reservation: Reservation | None = None,
@@ -373,7 +423,11 @@ def commit(
 
     After OutcomeUnknownError, repeat the call with the same arguments.
     paths limits the commit to the changes at or below them, with the directories and atomic groups that they need.
-    accept_torn_files confirms every file of the mount that a power loss may have left incomplete.
+    save has paths that are saved although an exclude or regenerable rule covers them. omit lets the commit delete a
+    saved file that was moved from its paths, or to an excluded one among them.
+    accept_torn_files takes the files as they are after a power loss, which otherwise raises BaseDamagedError.
+    accept_superseded commits although another copy of the mount's checkpoint has, and merges no file.
+    accept_stale_reads commits although another commit has changed a tracked read.
     reservation is the one that the commit uses. provisional keeps a refusal from becoming
     the result of request_id, for a caller that will run again. replayed_changes says what to do with the changes
     that a replayed commit of the mount left unsaved: "refuse" raises AlreadyExistsError, and "skip" lists them
@@ -398,33 +452,27 @@ def commit(
         "requestKey": request_id,
         "acknowledgementId": os.urandom(16).hex(),
     }
-    # An executor of the previous release refuses these two fields, even with their default values.
+    # An executor of the previous release refuses these fields, even with their default values.
+    if accept_superseded:
+        request["acceptSuperseded"] = True
+    if accept_stale_reads:
+        request["acceptStaleReads"] = True
     if accept_torn_files:
         request["acceptTornFiles"] = True
+    for field, overridden_paths in (("savedPaths", _encode_paths(save)), ("omittedPaths", _encode_paths(omit))):
+        if overridden_paths:
+            request[field] = overridden_paths
     if replayed_changes != "refuse":
         request["replayedChanges"] = f"REPLAYED_CHANGES_{replayed_changes.upper()}"
     if paths is not None:
         request["paths"] = _encode_paths(paths)
         if not request["paths"]:
             raise InvalidArgumentError("paths is empty; pass None to commit every change")
-    try:
-        response = yield from _send_commit(
-            Call("Commit" if paths is None else "CommitPaths", request, is_mutation=True)
-        )
-    except GeneratorExit:
-        raise
-    except BaseException as error:
-        if not isinstance(error, SnapwsError) or isinstance(error, OutcomeUnknownError):
-            try:
-                write_request_record(request)
-            except OSError as record_error:
-                error.add_note(f"only a repeat with the same arguments is sure to have its conditions: {record_error}")
-        raise
+    response = yield from _send_commit(Call("Commit" if paths is None else "CommitPaths", request, is_mutation=True))
     result = _decode_commit(response)
     if response.get("needsAcknowledgement"):
         try:
-            if not (yield Shielded(_acknowledge_commit(request), is_bounded=True)):
-                write_acknowledgement(request, result.workspace, result.generation)
+            yield Shielded(_end_commit("AcknowledgeCommit", request), is_bounded=True)
         except GeneratorExit:
             raise
         except BaseException as interruption:
@@ -433,41 +481,60 @@ def commit(
     return result
 
 
+_INHERITABLE_OPTIONS = ("requestKey", "toFork", "requireHead", "requireUnchanged", "message", "author")
+_failed_final_calls: dict[str, Call] = {}
+"""Each encoded directory's failed final call, until its next commit, rebase, checkpoint or unmount."""
+
+
 def _send_commit(call: Call) -> Operation[Message]:
+    """Have the executor store the options first. BeginCommit applies nothing, so its lost reply is UnavailableError."""
+    request = call.message
+    yield from _repeat_final_call(request["directory"])
+    is_stored = request["merge"] != _MERGE_MODES[None] or any(request[name] for name in _INHERITABLE_OPTIONS)
     try:
+        if is_stored:
+            # So answer the previous release and its mount sockets. Commit repeats any other denial.
+            with contextlib.suppress(UnimplementedCallError, PermissionDeniedError):
+                yield Call("BeginCommit", request)
         response: Message = yield call
     except SnapwsError as error:
         if error._needs_acknowledgement:
-            yield from _acknowledge_refusal(call.message, error)
+            yield Shielded(_end_commit("AcknowledgeCommit", request), error, is_bounded=True)
+        elif is_stored and error.retryable:
+            yield Shielded(_end_commit("CancelCommit", request), error, is_bounded=True)
         raise
     return response
 
 
-def _acknowledge_refusal(request: Message, refusal: SnapwsError) -> Operation[None]:
-    """Return only if refusal is final. Otherwise the caller does not get it, so the executor must keep the request."""
-    try:
-        if (yield Shielded(_acknowledge_commit(request), refusal, is_bounded=True)):
-            return
-        raise OutcomeUnknownError(
-            f"the executor may still hold the request, which it had answered with: {refusal}"
-        ) from refusal
-    except GeneratorExit:
-        raise
-    except BaseException as error:
+def _end_commit(method: str, request: Message) -> Operation[None]:
+    """Acknowledge the reply to request, or cancel a request that got none.
+
+    Until this succeeds, another client's commit reports that reply again, or inherits the request's options.
+    """
+    message = {key: request[key] for key in ("directory", "acknowledgementId")}
+    _failed_final_calls[request["directory"]] = Call(method, message)
+    with contextlib.suppress(UnavailableError):
+        yield from _repeat_final_call(request["directory"])
+
+
+def _repeat_final_call(directory: str) -> Operation[None]:
+    """Send the failed final call for the encoded directory. Raise only if the executor may not have received it."""
+    if call := _failed_final_calls.get(directory):
         try:
-            write_revocation(request)
-        except OSError as record_error:
-            error.add_note(f"the next commit may lack the conditions of an earlier one: {record_error}")
-        raise
+            yield call
+        except SnapwsError as error:
+            if error.code in ("unavailable", "busy", "outcome_unknown"):
+                raise UnavailableError(f"end the mount's previous commit: {error}") from error
+        _failed_final_calls.pop(directory, None)
 
 
-def _acknowledge_commit(request: Message) -> Operation[bool]:
-    """Return whether the executor has forgotten the commit. Otherwise the next one reports its answer again."""
-    try:
-        yield Call("AcknowledgeCommit", {key: request[key] for key in ("directory", "acknowledgementId")})
-    except SnapwsError:
-        return False
-    return True
+def abort_commit(directory: StrPath) -> Operation[results.AbortResult]:
+    """Drop the commit that raised OutcomeUnknownError, so that it is never applied. The mount keeps its changes.
+
+    If that commit was applied, raise AlreadyExistsError with its committed_generation.
+    """
+    response = yield Call("AbortCommit", {"directory": _encode_directory(directory)}, is_mutation=True)
+    return results.AbortResult(response.get("aborted", False), response.get("requestKey", ""))
 
 
 def _decode_commit(response: Message) -> results.CommitResult:
@@ -480,6 +547,7 @@ def _decode_commit(response: Message) -> results.CommitResult:
         replayed=response.get("replayed", False),
         timings=response.get("timings", {}),
         generation_id=_get_id(response, "generationId"),
+        merged_paths=[os.fsdecode(base64.b64decode(path)) for path in response.get("mergedPaths", [])],
     )
 
 
@@ -488,17 +556,24 @@ def look_up_run(
 ) -> Operation[results.RunResult | None]:
     """Return the result of a run whose request_id an earlier commit has used, else None."""
     request = {"workspace": workspace, "requestKey": request_id, "toFork": to_fork}
-    try:
-        response = yield Call("LookupCommit", request)
-    except UnimplementedCallError:
-        return None  # With an older executor, only the commit finds the first result.
+    response = yield Call("LookupCommit", request)
     if not (generation := _get_generation(response)):
         return None
     if (required_paths := _encode_paths(require_unchanged)) or require_head:
         # They are sent only for a repeat, because an executor of the previous release refuses these fields.
         yield Call("LookupCommit", {**request, "requireUnchanged": required_paths, "requireHead": require_head})
     changed = not response.get("isUnchanged", False)
-    return results.RunResult(int(response.get("baseGeneration", 0)), generation, changed, 0, 0, [], None, replayed=True)
+    return results.RunResult(
+        int(response.get("baseGeneration", 0)),
+        generation,
+        changed,
+        0,
+        0,
+        [],
+        None,
+        replayed=True,
+        generation_id=_get_id(response, "generationId"),
+    )
 
 
 def rebase(
@@ -507,13 +582,19 @@ def rebase(
     merge: MergeMode | None = None,
     ours: Iterable[StrPath] = (),
     theirs: Iterable[StrPath] = (),
+    deletions: Deletions | None = None,
     live: bool = False,
+    accept_torn_files: bool = False,
 ) -> Operation[results.RebaseResult]:
     """Move the mount to the newest generation, keeping its changes. After ConflictError nothing has changed.
 
+    If ours or theirs drops content of one side, the files that this side deleted conflict, unless deletions decides.
     live rebases in place, while processes use the mount. It needs the mount's cgroup, and raises BusyError
     if a path that it must change is open, mapped or a working directory that would vanish.
+    accept_torn_files is as in commit.
     """
+    if deletions not in (None, *get_args(Deletions)):
+        raise InvalidArgumentError(f"deletions is {deletions!r}, expected 'keep' or 'restore'")
     request = {
         "directory": _encode_directory(directory),
         "merge": _encode_merge(merge),
@@ -521,10 +602,15 @@ def rebase(
         "theirs": _encode_paths(theirs),
         "live": live,
     }
-    if live:
-        yield from _require_current_executor("the live rebase")
+    if deletions:
+        request["deletions"] = f"DELETIONS_{deletions.upper()}"
+    if accept_torn_files:
+        request["acceptTornFiles"] = True
+    yield from _repeat_final_call(_encode_directory(directory))
     response = yield Call("Rebase", request, is_mutation=True)
-    return results.RebaseResult(_get_generation(response), _get_skipped(response))
+    return results.RebaseResult(
+        _get_generation(response), _get_skipped(response), generation_id=_get_id(response, "generationId")
+    )
 
 
 def unmount(directory: StrPath, *, discard: bool = False) -> Operation[results.UnreportedCommit | None]:
@@ -536,7 +622,10 @@ def unmount(directory: StrPath, *, discard: bool = False) -> Operation[results.U
 
 
 def send_unmount(directory: StrPath, options: Message) -> Operation[results.UnreportedCommit | None]:
-    response = yield Call("Unmount", {"directory": _encode_directory(directory), **options}, is_mutation=True)
+    encoded = _encode_directory(directory)
+    with contextlib.suppress(UnavailableError):  # The unmount then reports that commit.
+        yield from _repeat_final_call(encoded)
+    response = yield Call("Unmount", {"directory": encoded, **options}, is_mutation=True)
     if (commit := response.get("unreportedCommit")) is None:
         return None
     generation, request_id = _get_generation(commit), commit.get("requestKey", "")
@@ -575,29 +664,13 @@ def list_mounts() -> Operation[list[results.MountInfo]]:
     return [_decode_mount(item) for item in response.get("mounts", [])]
 
 
-def list_workspaces(*, prefix: str = "") -> Operation[list[results.Workspace]]:
-    """List the cluster's workspaces whose names start with prefix, sorted by name."""
+def list_deleted_workspaces(*, prefix: str = "") -> Operation[list[results.DeletedWorkspace]]:
+    """List the workspaces under prefix that undelete can recover, sorted by name and then oldest first."""
     items: list[Message] = []
     while True:
-        response = yield Call("ListWorkspaces", {"after": items[-1]["name"] if items else "", "prefix": prefix})
+        after_id = items[-1]["id"] if items else ""
+        response = yield Call("ListWorkspaces", {"deleted": True, "prefix": prefix, "afterId": after_id})
         items += response.get("workspaces", [])
-        if not response.get("more"):
-            break
-    return [
-        results.Workspace(i["name"], _get_generation(i), _get_time(i, "expiresNs") if "expiresNs" in i else None)
-        for i in items
-        if i["name"].startswith(prefix)  # The previous release ignores prefix.
-    ]
-
-
-def list_deleted_workspaces() -> Operation[list[results.DeletedWorkspace]]:
-    """List the workspaces that undelete can recover, sorted by name and then oldest first."""
-    items: list[Message] = []
-    while True:
-        response = yield Call("ListWorkspaces", {"deleted": True, "afterId": items[-1]["id"] if items else ""})
-        items += response.get("workspaces", [])
-        if not all(item.get("deleted") for item in items):
-            raise UnimplementedCallError("the executor cannot list deleted workspaces; upgrade it")
         if not response.get("more"):
             break
     return [
@@ -605,6 +678,7 @@ def list_deleted_workspaces() -> Operation[list[results.DeletedWorkspace]]:
             item["name"], base64.b64decode(item["id"]).hex(), _get_generation(item), _get_time(item, "deletedNs")
         )
         for item in sorted(items, key=lambda item: (item["name"], int(item["deletedNs"])))
+        if item["name"].startswith(prefix)  # An earlier release may ignore the prefix.
     ]
 
 
@@ -636,10 +710,7 @@ def fork(
     request = {"source": source, "workspace": workspace, "generation": generation, "requestKey": request_id}
     response = yield Call("Fork", request | {"ttlNs": encode_duration(ttl)}, is_mutation=True)
     if ttl and "expiresNs" not in response:
-        raise InvalidArgumentError(
-            f"fork {workspace!r} exists without a TTL: the executor is of a release that has none, "
-            "or request_id was first used without one"
-        )
+        raise InvalidArgumentError(f"fork {workspace!r} exists without a TTL: request_id was first used without one")
     return _decode_created(response)
 
 
@@ -652,7 +723,9 @@ def restore_with_result(workspace: str, generation: int, *, request_id: str = ""
     """Like restore, for a caller that must recognize a repeat."""
     request = {"workspace": workspace, "generation": generation, "requestKey": request_id}
     response = yield Call("Restore", request, is_mutation=True)
-    return results.RestoreResult(_get_generation(response), response.get("replayed", False))
+    return results.RestoreResult(
+        _get_generation(response), response.get("replayed", False), generation_id=_get_id(response, "generationId")
+    )
 
 
 def tag(workspace: str, name: str, *, generation: int = 0) -> Operation[int]:
@@ -675,8 +748,6 @@ def delete(workspace: str) -> Operation[None]:
 def undelete(workspace: str, *, workspace_id: str = "", new_name: str = "") -> Operation[None]:
     """Recover the deleted workspace that has workspace_id, by default the one of this name that was deleted last."""
     request = {"workspace": workspace, "newName": new_name} | _encode_id("workspace", workspace_id)
-    if workspace_id or new_name:
-        yield from _require_current_executor("the ID and the new name of an undelete")
     yield Call("Undelete", request, is_mutation=True)
 
 
@@ -690,7 +761,11 @@ def set_rules(workspace: str, rules: results.PathRules) -> Operation[results.Pat
 
     After get_rules it can undo a concurrent change: use update_rules.
     """
-    return _decode_rules((yield Call("Configure", {"workspace": workspace, "rules": asdict(rules)}, is_mutation=True)))
+    request = {
+        "workspace": workspace,
+        "rules": {kind: asdict(rules)[kind] for kind in ("atomic", "regenerable", "exclude", "merge")},
+    }
+    return _decode_rules((yield Call("Configure", request, is_mutation=True)))
 
 
 def update_rules(
@@ -719,6 +794,46 @@ def update_rules(
     return _decode_rules((yield Call("UpdateRules", request, is_mutation=True)))
 
 
+def update_configuration(
+    workspace: str,
+    *,
+    atomic: list[str] | None = None,
+    regenerable: list[str] | None = None,
+    exclude: list[str] | None = None,
+    merge: list[results.MergeRule] | None = None,
+    track_reads: list[str] | None = None,
+    git_checkout: results.GitCheckout | None = None,
+    git_shared: list[str] | None = None,
+    regenerable_if_ignored: list[str] | None = None,
+    profile: str = "",
+    max_bytes: int | None = None,
+    labels: Mapping[str, str] | None = None,
+) -> Operation[results.PathRules]:
+    """Apply update_rules, set_max_bytes and update_labels together or not at all. None keeps a setting.
+
+    The profile "agent" adds its rules to the workspace's, before the other arguments replace any.
+    """
+    rules = {
+        "atomic": atomic,
+        "regenerable": regenerable,
+        "exclude": exclude,
+        "merge": None if merge is None else [asdict(rule) for rule in merge],
+        "trackReads": track_reads,
+        "gitCheckout": git_checkout,
+        "gitShared": git_shared,
+        "regenerableIfIgnored": regenerable_if_ignored,
+    }
+    request = {
+        "profile": profile,
+        "workspace": workspace,
+        "rules": rules,
+        "replacedKinds": {kind: value is not None for kind, value in rules.items()},
+        "maxBytes": max_bytes,
+        "labels": dict(labels or {}),
+    }
+    return _decode_rules((yield Call("UpdateConfiguration", request, is_mutation=True)))
+
+
 def _write_all(output: BinaryIO, data: bytes) -> None:
     """Repeat a short write, which an unbuffered file, pipe or socket can make."""
     while data:
@@ -730,14 +845,21 @@ def _write_all(output: BinaryIO, data: bytes) -> None:
         data = data[count:]
 
 
-def export(workspace: str, output: BinaryIO, *, generation: int = 0, preserve_setuid: bool = False) -> Operation[None]:
+def _encode_checkpoint(checkpoint: str) -> Message:
+    """An older executor refuses the field, even if it is empty."""
+    return {"checkpoint": checkpoint} if checkpoint else {}
+
+
+def export(
+    workspace: str, output: BinaryIO, *, generation: int = 0, checkpoint: str = "", preserve_setuid: bool = False
+) -> Operation[None]:
     """Write a generation (0 for the newest) to output as a tar stream. After an error the stream is incomplete.
 
     preserve_setuid keeps the set-user-ID and set-group-ID bits of files, which any run can set.
+    checkpoint is as in list_files.
     """
     request = {"workspace": workspace, "generation": generation, "preserveSetuid": preserve_setuid}
-    if not preserve_setuid:
-        yield from _require_current_executor("the removal of set-user-ID bits, so an export needs preserve_setuid")
+    request |= _encode_checkpoint(checkpoint)
     yield Call("Export", request, receive=lambda message: _write_all(output, base64.b64decode(message.get("data", ""))))
 
 
@@ -770,7 +892,16 @@ def verify(workspace: str = "") -> Operation[list[str]]:
 def get_cluster_status() -> Operation[results.ClusterStatus]:
     """Return the leader and the state of each storage node."""
     response = yield Call("GetClusterStatus", {})
-    return results.ClusterStatus(response.get("leader"), [_decode_node(item) for item in response.get("nodes", [])])
+    nodes = [_decode_node(item) for item in response.get("nodes", [])]
+    items = enumerate(response.get("cells", []))
+    cells = [results.CellStatus(index, item.get("leader"), item.get("problem")) for index, item in items]
+    return results.ClusterStatus(response.get("leader"), nodes, response.get("problem"), cells)
+
+
+def check_stop(*names: str) -> Operation[list[str]]:
+    """Return the voters that keep serving while the named storage nodes are stopped, or raise if they are too few."""
+    response = yield Call("CheckStop", {"names": list(names)})
+    return list(response.get("remainingNames", []))
 
 
 def reserve(workspace: str, paths: Iterable[StrPath]) -> Operation[Reservation]:

@@ -11,11 +11,12 @@ import math
 import os
 import select
 import socket
+import ssl
 import stat
 import struct
 import time
 from collections import defaultdict
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from http import HTTPStatus
@@ -25,6 +26,7 @@ from typing import Any, BinaryIO, Self, TypeAlias, TypeVar, cast
 import h11
 
 from . import errors
+from ._gateway import Gateway, PendingConnection, is_visible_ascii
 from .results import Conflict, Progress
 
 T = TypeVar("T")
@@ -67,8 +69,8 @@ class Call:
     """Set for a streaming call, and given each of its messages."""
     is_reservation: bool = False
     """The call is a stream that stays open after its first message. Its result is a Reservation."""
-    upload: BinaryIO | None = None
-    """Set for a call whose request is a stream: message is followed by these bytes."""
+    upload: Sequence[Message | BinaryIO] | None = None
+    """Set for a call whose request is a stream: message is followed by these messages and the bytes of these files."""
     request_id: str = field(default_factory=lambda: os.urandom(16).hex())
 
 
@@ -173,21 +175,34 @@ def find_socket() -> Path:
 
 @dataclass(frozen=True)
 class Settings:
-    socket_path: str
+    server: str | Gateway
+    """A string is the path of an executor's socket."""
     timeout: float = math.inf
     report_progress: Callable[[Progress], object] | None = None
     record_call: Callable[[Call, Message | None], None] | None = None
     """Given each call before it is sent, and again with its result."""
     mount_id: str = ""
     """If set, a call on any other mount raises NotFoundError."""
+    mount_ids: dict[str, str] | None = None
+    """The mount_id that the calls of one operation have returned for each encoded directory."""
+    token: str = field(default="", repr=False)
+    traceparent: str = ""
+
+    def make_probe_settings(self) -> "Settings":
+        return Settings(self.server, token=self.token)
+
+    def describe_server(self) -> str:
+        return f"gateway {self.server.url!r}" if isinstance(self.server, Gateway) else f"executor {self.server!r}"
 
 
 def execute(settings: Settings, operation: Operation[T]) -> Generator[Wait | Work, Any, T]:
     """Make the calls of operation, and pass on its other steps."""
+    mount_ids = {} if settings.mount_ids is None else settings.mount_ids
+    settings = replace(settings, mount_ids=mount_ids)
     deadline = time.monotonic() + settings.timeout
     resume: Callable[[Any], Any] = operation.send
     outcome: object = None
-    stall_detector = _StallDetector(settings.socket_path)
+    stall_detector = _StallDetector(settings)
     while True:
         try:
             step = resume(outcome)
@@ -201,6 +216,8 @@ def execute(settings: Settings, operation: Operation[T]) -> Generator[Wait | Wor
                 outcome = yield from _Exchange(settings, step, deadline).run()
                 if settings.record_call and isinstance(outcome, dict):
                     settings.record_call(step, outcome)
+                if isinstance(outcome, dict) and step.method in ("Mount", "BeginCommit"):
+                    mount_ids[outcome.get("directory") or step.message["directory"]] = outcome.get("mountId", "")
             elif isinstance(step, RestartTimeout):
                 deadline = math.inf if step.is_unlimited else time.monotonic() + settings.timeout
             elif isinstance(step, ReadSettings):
@@ -219,8 +236,8 @@ def execute(settings: Settings, operation: Operation[T]) -> Generator[Wait | Wor
 class _StallDetector:
     """Tells an executor that needs time for a clean-up from one that does not answer. It never blocks."""
 
-    def __init__(self, socket_path: str) -> None:
-        self._socket_path = socket_path
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings.make_probe_settings()
         self._probe: Generator[Wait, bool, object] | None = None
         self._probe_time, self._wait = -math.inf, Wait(0)
         self._is_stalled = False
@@ -232,7 +249,7 @@ class _StallDetector:
             return self._is_stalled
         try:
             if self._probe is None:
-                self._probe = _Exchange(Settings(self._socket_path), Call("GetProgress", {}), math.inf).run()
+                self._probe = _Exchange(self._settings, Call("GetProgress", {}), math.inf).run()
                 self._probe_time, self._wait = now, next(self._probe)
             while replace(self._wait, seconds=0).block():
                 self._wait = self._probe.send(True)
@@ -290,11 +307,19 @@ def _run_shielded(
         cause = error
     if kept_path := getattr(cause, "kept_path", None):
         errors.note_kept_mount(interruption, kept_path)
+        errors.note_expiry(interruption, getattr(cause, "kept_until", None))
     raise interruption
 
 
+class _SendError(Exception):
+    """The connection ended before the request was complete."""
+
+
 class _Exchange:
-    """One call, on its own connection."""
+    """One call. Only a read through a gateway shares its connection with other calls.
+
+    A mutation that met a closing connection would have an unknown outcome, whereas a read is only unavailable.
+    """
 
     def __init__(self, settings: Settings, call: Call, deadline: float) -> None:
         self._settings, self._call, self._deadline = settings, call, deadline
@@ -303,19 +328,36 @@ class _Exchange:
         self._http = h11.Connection(h11.CLIENT)
         self._body = bytearray()
         self._is_sent = False
+        is_read = not call.is_mutation and not call.is_reservation and call.upload is None
+        self._pool = settings.server.pool if is_read and isinstance(settings.server, Gateway) else None
 
     def run(self) -> Generator[Wait, bool, Any]:
         request = self._encode_request()
-        with self._connect() as self._connection:
+        idle_connection = self._pool.take_connection() if self._pool else None
+        connection = self._connection = idle_connection or (yield from self._connect())
+        with contextlib.ExitStack() as closer:
+            closer.enter_context(connection)
             try:
                 yield from self._send_request(request)
                 message = yield from self._read_response()
-                return (yield from self._read_stream()) if message is None else message
+                result = (yield from self._read_stream()) if message is None else message
+                pool = self._pool if self._pool and (yield from self._finish_response()) else None
             except GeneratorExit:
                 raise
             except BaseException:
-                _shut_down(self._connection)
+                _shut_down(connection)
                 raise
+            if pool:
+                closer.pop_all()
+                pool.add_connection(connection)
+            return result
+
+    def _finish_response(self) -> Generator[Wait, bool, bool]:
+        """Read the end of a stream's body, and return whether the connection can take another request."""
+        with contextlib.suppress(errors.UnavailableError):  # The call has its result.
+            while self._http.their_state is h11.SEND_BODY:
+                yield from self._receive_event()
+        return self._http.their_state is h11.DONE and self._http.trailing_data == (b"", False)
 
     def _read_response(self) -> Generator[Wait, bool, Message | None]:
         """Return the result of a unary call, or None at the start of a stream."""
@@ -325,7 +367,7 @@ class _Exchange:
             return None
         while (yield from self._extend_body()):
             pass
-        if (b"content-type", b"application/json") not in response.headers:
+        if (b"content-type", b"application/json") not in response.headers or not self._body.startswith(b"{"):
             if response.status_code == HTTPStatus.NOT_FOUND:
                 raise UnimplementedCallError(f"the executor does not implement {self._call.method}")
             raise self._describe_lost_reply(f"HTTP status {response.status_code}")
@@ -344,15 +386,24 @@ class _Exchange:
     def _encode_request(self) -> bytes:
         """Return the header and the first message."""
         body = self._encode_message(self._call.message)
+        server = self._settings.server
+        authority, base_path = ("executor", "") if isinstance(server, str) else (server.authority, server.path)
         headers = [
-            ("Host", "executor"),
-            ("Connection", "close"),
+            ("Host", authority),
+            ("Connection", "keep-alive" if self._pool else "close"),
             ("Content-Type", "application/connect+json" if self._is_stream else "application/json"),
             ("Content-Length", str(len(body))) if self._call.upload is None else ("Transfer-Encoding", "chunked"),
             ("Snapws-Request-Id", self._request_id),
         ]
-        if self._settings.mount_id:
-            headers.append(("Snapws-Mount-Id", self._settings.mount_id))
+        if self._settings.traceparent:
+            headers.append(("Traceparent", self._settings.traceparent))
+        if token := self._settings.token.strip():
+            if not is_visible_ascii(token):
+                raise errors.PermissionDeniedError("the token is invalid: it has a space or a character outside ASCII")
+            headers.append(("Authorization", f"Bearer {token}"))
+        directory = self._call.message.get("directory", "")
+        if mount_id := self._settings.mount_id or (self._settings.mount_ids or {}).get(directory):
+            headers.append(("Snapws-Mount-Id", mount_id))
         timeout = self._deadline - time.monotonic()
         if timeout <= 0:
             raise errors.UnavailableError(f"the timeout expired before {self._call.method} was sent")
@@ -360,7 +411,9 @@ class _Exchange:
             # The executor's deadline comes first, so that its verdict arrives in time.
             milliseconds = int((timeout - min(timeout / 5, 1)) * 1000)
             headers.append(("Connect-Timeout-Ms", str(min(max(milliseconds, 1), _MAX_TIMEOUT_MILLISECONDS))))
-        request = h11.Request(method="POST", target=f"/snapws.v1.ExecutorService/{self._call.method}", headers=headers)
+        request = h11.Request(
+            method="POST", target=f"{base_path}/snapws.v1.ExecutorService/{self._call.method}", headers=headers
+        )
         return self._encode_events(request, h11.Data(body))
 
     def _encode_events(self, *events: h11.Event) -> bytes:
@@ -387,20 +440,39 @@ class _Exchange:
         return data
 
     def _send_request(self, request: bytes) -> Generator[Wait, bool, None]:
-        if (upload := self._call.upload) is not None:
+        """A server that rejects a request stops reading it. The response then has the cause."""
+        with contextlib.suppress(_SendError):
+            yield from self._send_messages(request)
+
+    def _send_messages(self, request: bytes) -> Generator[Wait, bool, None]:
+        for part in self._call.upload or ():
+            if isinstance(part, dict):
+                request += self._encode_events(h11.Data(self._encode_message(part)))
+                continue
             while True:
                 yield from self._send(request)  # The header precedes the first read, which can take any time.
                 yield from self._wait(is_writing=True)
-                if (data := (yield from self._read_upload(upload))) == b"":
+                if (data := (yield from self._read_upload(part))) == b"":
                     break
                 message = self._encode_message({"data": base64.b64encode(data).decode()})
                 request = self._encode_events(h11.Data(message))
-            request = self._encode_events(h11.Data(self._encode_message({"isLast": True})))
+            request = b""
+            yield from self._wait(is_writing=True)
+        if self._call.upload is not None:
+            request += self._encode_events(h11.Data(self._encode_message({"isLast": True})))
         yield from self._send(request + self._encode_events(h11.EndOfMessage()))
         self._is_sent = True
 
-    def _connect(self) -> socket.socket:
-        path = address = self._settings.socket_path
+    def _connect(self) -> Generator[Wait, bool, socket.socket]:
+        if isinstance(server := self._settings.server, str):
+            return self._connect_to_socket(server)
+        with contextlib.closing(PendingConnection(server)) as pending:
+            while not (yield Wait(self._deadline - time.monotonic(), pending.done)):
+                self._check_deadline()
+            return pending.take_connection()
+
+    def _connect_to_socket(self, path: str) -> socket.socket:
+        address = path
         try:
             with contextlib.ExitStack() as temporary, contextlib.ExitStack() as on_failure:
                 if len(os.fsencode(path)) > _MAX_SOCKET_PATH_BYTES:
@@ -419,11 +491,14 @@ class _Exchange:
 
     def _send(self, request: bytes) -> Generator[Wait, bool, None]:
         remaining = memoryview(request)
+        flags = 0 if isinstance(self._connection, ssl.SSLSocket) else socket.MSG_NOSIGNAL
         while True:
             try:
-                remaining = remaining[self._connection.send(remaining, socket.MSG_NOSIGNAL) :]
+                remaining = remaining[self._connection.send(remaining, flags) :]
+            except ssl.SSLWantWriteError:
+                pass
             except OSError as error:
-                raise self._describe_lost_reply(str(error)) from error
+                raise _SendError from error
             if not remaining:
                 return
             yield from self._wait(is_writing=True)
@@ -432,10 +507,21 @@ class _Exchange:
         try:
             while (event := self._http.next_event()) is h11.NEED_DATA:
                 yield from self._wait()
-                self._http.receive_data(self._connection.recv(_RECEIVE_BYTES))
-        except (ConnectionError, h11.RemoteProtocolError) as error:
+                self._receive_data()
+        except h11.RemoteProtocolError as error:
             raise self._describe_lost_reply(str(error)) from error
         return event
+
+    def _receive_data(self) -> None:
+        """_RECEIVE_BYTES exceeds a TLS record, so no decrypted byte stays where a wait cannot see it."""
+        try:
+            self._http.receive_data(self._connection.recv(_RECEIVE_BYTES))
+        except ssl.SSLWantReadError:
+            pass
+        except OSError as error:
+            if error.errno is None:
+                raise  # A signal handler raised it.
+            raise self._describe_lost_reply(str(error)) from error
 
     def _extend_body(self) -> Generator[Wait, bool, bool]:
         """Return whether the response had more data."""
@@ -453,16 +539,15 @@ class _Exchange:
             interval = self._settings.timeout
         while not (yield Wait(min(interval, self._deadline - time.monotonic()), self._connection, is_writing)):
             self._check_deadline()
+            probe_settings = self._settings.make_probe_settings()
             if is_probing:
                 probe_deadline = time.monotonic() + self._settings.timeout
                 with contextlib.suppress(errors.NotFoundError):
-                    yield from _Exchange(
-                        Settings(self._settings.socket_path), Call("GetProgress", {}), probe_deadline
-                    ).run()
+                    yield from _Exchange(probe_settings, Call("GetProgress", {}), probe_deadline).run()
             elif report:
                 call = Call("GetProgress", {"requestId": self._request_id})
                 try:
-                    progress = yield from _Exchange(Settings(self._settings.socket_path), call, self._deadline).run()
+                    progress = yield from _Exchange(probe_settings, call, self._deadline).run()
                 except errors.SnapwsError:
                     continue  # The call itself reports any failure.
                 if phase := progress.get("phase"):
@@ -501,7 +586,7 @@ class _Exchange:
         """The executor handles a request only once it has all of it."""
         may_be_applied = self._call.is_mutation and self._is_sent
         error_class = errors.OutcomeUnknownError if may_be_applied else errors.UnavailableError
-        return error_class(f"no reply from executor {self._settings.socket_path!r}: {reason}")
+        return error_class(f"no reply from {self._settings.describe_server()}: {reason}")
 
     def _decode_error(self, error: Message) -> errors.SnapwsError:
         for detail in error.get("details", []):
@@ -519,19 +604,22 @@ class Stream(_Exchange):
 
     def __init__(self, settings: Settings, call: Call) -> None:
         super().__init__(settings, call, time.monotonic() + settings.timeout)
-        self._is_stream = True
+        self._is_stream, self._pool = True, None
         self._request = self._encode_request()
-        self._connection = self._connect()
+        self._is_connected = False
 
     def receive(self) -> Operation[Message | None]:
         """Return the next message, or None at the end."""
-        if not self._is_sent:
+        if not self._is_connected:
+            self._connection = yield from self._connect()
+            self._is_connected = True
             yield from self._send_request(self._request)
             yield from self._read_response()
         return (yield from self._read_message())
 
     def close(self) -> None:
-        self._connection.close()
+        if self._is_connected:
+            self._connection.close()
 
 
 class UnimplementedCallError(errors.InternalError):

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from ._protocol import Call, Message, Operation, UnimplementedCallError
+from ._protocol import Call, Message, Operation
 
 
 @dataclass(frozen=True)
@@ -15,11 +15,14 @@ class Usage:
     """The sum of the newest generation's file sizes."""
     stored_bytes: int
     """Compressed, with history. It excludes redundancy, and what a fork inherits."""
+    checkpoint_bytes: int = 0
+    metadata_bytes: int = 0
+    """The compressed size of its checkpoints."""
 
 
 @dataclass(frozen=True)
 class ContentHolder:
-    """A fork, checkpoint, storage node or executor that may hold content that only purged generations had."""
+    """It may hold content that only purged generations had. docs/purge.md lists the kinds."""
 
     kind: str
     name: str
@@ -31,15 +34,18 @@ class PurgeResult:
     """The number of generations that this call dropped, so 0 for a repeat."""
     remaining: list[ContentHolder]
     """Empty once the content is erased everywhere but in backups."""
+    unknown_name: bool = False
+    """Storage has no record of the workspace, which has expired, was lost, or is misspelled."""
 
 
 def list_usage(workspace: str = "") -> Operation[list[Usage]]:
     """Return the size of a workspace, or by default of each one, sorted by name."""
     usages: list[Usage] = []
+    keys = ("entryCount", "logicalBytes", "storedBytes", "checkpointBytes", "metadataBytes")
     while True:
         response = yield Call("ListUsage", {"workspace": workspace, "after": usages[-1].workspace if usages else ""})
         usages += [
-            Usage(item["workspace"], *(int(item.get(key, 0)) for key in ("entryCount", "logicalBytes", "storedBytes")))
+            Usage(item["workspace"], *(int(item.get(key, 0)) for key in keys))
             for item in response.get("workspaces", [])
         ]
         if not response.get("more"):
@@ -48,15 +54,13 @@ def list_usage(workspace: str = "") -> Operation[list[Usage]]:
 
 def set_max_bytes(workspace: str, max_bytes: int) -> Operation[None]:
     """Make storage refuse a commit that grows the workspace's logical_bytes beyond max_bytes. 0 removes the limit."""
-    response = yield Call("Configure", {"workspace": workspace, "maxBytes": max_bytes}, is_mutation=True)
-    if int(response.get("maxBytes", 0)) != max_bytes:
-        raise UnimplementedCallError("the executor cannot set max_bytes; upgrade it")
+    yield Call("Configure", {"workspace": workspace, "maxBytes": max_bytes}, is_mutation=True)
 
 
 def _send_purge(request: Message) -> Operation[PurgeResult]:
     response = yield Call("Purge", request, is_mutation=True)
     remaining = [ContentHolder(item["kind"], item["name"]) for item in response.get("remaining", [])]
-    return PurgeResult(int(response.get("purgedGenerations", 0)), remaining)
+    return PurgeResult(int(response.get("purgedGenerations", 0)), remaining, response.get("isUnknownName", False))
 
 
 def purge(workspace: str, *, before: int) -> Operation[PurgeResult]:

@@ -3,15 +3,16 @@
 import contextlib
 import functools
 import os
-import tempfile
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping
+from datetime import datetime
 from pathlib import Path
 from typing import TypedDict, TypeVar
 
+from . import _checkpoints, errors
 from . import _operations as operations
-from . import errors
 from ._protocol import Duration, Operation, Reservation, RestartTimeout, Shielded, StrPath, Work
+from ._runroot import create_run_root
 from ._scope import Scope
 from .results import CommitResult, Conflict, MountInfo, RunResult
 
@@ -23,11 +24,13 @@ class MountOptions(TypedDict, total=False):
 
     generation: int
     read_only: bool
+    complete: bool
     lazy: bool
     size_limit: int
     owner: tuple[int, int]
     labels: Mapping[str, str]
     checkpoint: str
+    track_reads: Collection[str]
     ttl: Duration
     on_expiry: operations.Expiry
 
@@ -40,7 +43,12 @@ class CommitOptions(TypedDict, total=False):
     merge: operations.MergeMode
     require_unchanged: Collection[StrPath]
     require_head: bool
+    save: Collection[StrPath]
+    omit: Collection[StrPath]
     allow_open_files: bool
+    accept_superseded: bool
+    accept_stale_reads: bool
+    accept_torn_files: bool
     to_fork: str
     request_id: str
     replayed_changes: operations.ReplayedChanges
@@ -56,6 +64,7 @@ def run(
     commit: CommitOptions | None = None,
     scratch_directory: StrPath | None = None,
     discard_on_failure: bool = False,
+    propose: bool = False,
 ) -> Operation[RunResult]:
     """Mount workspace, call work, commit unless it raises, and unmount. The timeout bounds each mount and commit.
 
@@ -64,8 +73,17 @@ def run(
     An earlier commit with the same request_id supersedes it too. If that is known at the start, work is not called.
     discard_on_failure keeps no mount after an exception, unless the outcome of the commit is unknown.
     After OutcomeUnknownError, call commit on its kept_path with the same commit options.
+    The preconditions in commit hold for every commit of a mount, also a later one, except through its mount socket.
     Each mount has a TTL, by default an hour, which is renewed. The one that is kept loses it.
+    scratch_directory holds the mounts. The default is this user's run root, which isolated runs cannot reach.
+    propose ends with a proposal for merge in place of a commit. commit may then have only preconditions.
     """
+    has_commit_option = bool((commit or {}).keys() - {"require_unchanged", "require_head"})
+    if propose and (has_commit_option or retries > 0 or (mount and mount.get("read_only"))):
+        raise errors.InvalidArgumentError(
+            "a run that proposes makes no commit, so it cannot be read-only, "
+            "and takes no retries and no commit option but preconditions; pass those to merge"
+        )
     if retries > 0 and mount and (mount.get("generation") or mount.get("checkpoint")):
         raise errors.InvalidArgumentError(
             "a rerun needs the newest snapshot, so retries excludes a generation and a checkpoint"
@@ -78,7 +96,9 @@ def run(
     commit = (commit or CommitOptions()).copy()
     if not isinstance(required_paths := commit.get("require_unchanged", ()), str):
         commit["require_unchanged"] = list(required_paths)  # Each execution needs them, and an iterator has one pass.
-    state = _Run(workspace, work, mount or {}, commit, Path(scratch_directory or tempfile.gettempdir()).absolute())
+    state = _Run(
+        workspace, work, mount or {}, commit, Path(scratch_directory or create_run_root()).absolute(), proposes=propose
+    )
     try:
         while True:
             with contextlib.ExitStack() as stack:
@@ -108,7 +128,10 @@ class _Run:
         mount_options: MountOptions,
         commit_options: CommitOptions,
         scratch_directory: Path,
+        *,
+        proposes: bool,
     ) -> None:
+        self._proposes, self._checkpoint = proposes, ""
         self._workspace, self._work, self._scratch_directory = workspace, work, scratch_directory
         self._mount_options: MountOptions = {"ttl": operations.DEFAULT_TTL, **mount_options}
         self._commit_options = commit_options
@@ -120,6 +143,7 @@ class _Run:
         self._contended_paths: set[str] = set()
         self._refusal_count = self.execution_count = 0
         self.kept_path: Path | None = None
+        self._kept_until: datetime | None = None
         self._left_paths: list[Path] = []
         """The mounts beside kept_path that could not be removed. They keep their TTL."""
         self._conflicts: list[Conflict] = []
@@ -155,9 +179,11 @@ class _Run:
             yield from self.scopes[path].start_renewals()
             with self._measure("command"):
                 yield Work(functools.partial(self._work, mount))
-            is_committing = True
+            is_committing = not self._proposes
             with self._measure("commit"):
-                commit = yield from self._commit(mount, reservation, is_last)
+                commit = (
+                    yield from self._propose(mount) if self._proposes else self._commit(mount, reservation, is_last)
+                )
         except GeneratorExit:
             raise
         except BaseException as error:
@@ -183,15 +209,23 @@ class _Run:
             self._conflicts,
             self._timings,
             self._left_paths,
+            kept_until=self._kept_until,
+            generation_id=commit.generation_id,
+            checkpoint=self._checkpoint,
         )
 
     def _end_saved_execution(self, path: Path, commit: CommitResult) -> Operation[None]:
         self._committed_generation = commit.generation if commit.changed else 0
         is_superseded = commit.replayed and bool(self._commit_options.get("request_id"))
-        failure = yield from _try_unmount(path, discard=is_superseded or self._is_checkpoint_copy)
+        failure = yield from _try_unmount(path, discard=is_superseded or self._is_checkpoint_copy or self._proposes)
         yield from self._replace_kept_mount(path if failure else None)
-        if self.kept_path:
-            yield from _restart_timeout(self.scopes[self.kept_path].remove_ttl())
+        yield from self._confirm_kept_mount()
+
+    def _confirm_kept_mount(self) -> Operation[None]:
+        if self.kept_path and (scope := self.scopes.get(self.kept_path)):
+            may_exist, self._kept_until = yield from _restart_timeout(scope.confirm_kept())
+            if not may_exist:
+                self.kept_path = None
 
     def _end_failed_execution(
         self, mount: MountInfo, path: Path, commit_error: BaseException | None
@@ -226,10 +260,10 @@ class _Run:
         errors.note_committed(error, self._committed_generation)
         if discards and not self._is_outcome_unknown:
             yield from self._replace_kept_mount(None)
+        yield from self._confirm_kept_mount()
         if self.kept_path:
             errors.note_kept_mount(error, self.kept_path)
-            if scope := self.scopes.get(self.kept_path):
-                yield from _restart_timeout(scope.remove_ttl())
+            errors.note_expiry(error, self._kept_until)
         for path in self._left_paths:
             errors.note_left_mount(error, path)
 
@@ -244,14 +278,36 @@ class _Run:
             raise
 
     def _mount(self, path: Path, reservation: Reservation | None) -> Operation[MountInfo]:
+        preconditions = (
+            self._commit_options.get("require_unchanged", ()),
+            self._commit_options.get("require_head", False),
+        )
         try:
-            mount = operations.mount(self._workspace, path, reservation=reservation, **self._mount_options)
+            mount = operations.mount(
+                self._workspace,
+                path,
+                reservation=reservation,
+                _run_preconditions=preconditions if any(preconditions) else None,
+                _requires_review=self._proposes,
+                **self._mount_options,
+            )
             return (yield from _restart_timeout(mount))
         except errors.OutcomeUnknownError as error:
             # The work has not started, so no commit is in doubt.
             if (yield from _try_unmount(path)):
                 self._add_left_mount(path)
             raise errors.UnavailableError(f"mount {str(path)!r}: {error}") from error
+
+    def _propose(self, mount: MountInfo) -> Operation[CommitResult]:
+        try:
+            proposal = yield from _restart_timeout(_checkpoints.checkpoint(mount.path, propose=True))
+        except errors.OutcomeUnknownError as error:
+            # Two proposals of one mount cannot both be merged, so a repeat is safe.
+            raise errors.UnavailableError(f"the proposal may not exist; checkpoint the kept mount: {error}") from error
+        self._checkpoint = proposal.checkpoint
+        return CommitResult(
+            self._workspace, mount.generation, False, 0, proposal.skipped, False, generation_id=mount.generation_id
+        )
 
     def _commit(self, mount: MountInfo, reservation: Reservation | None, is_last: bool) -> Operation[CommitResult]:
         if self._mount_options.get("read_only"):

@@ -9,14 +9,13 @@ import struct
 import threading
 import zlib
 from collections.abc import Iterator
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from . import _operations as operations
 from . import errors
 from ._blocking import run_blocking
-from ._protocol import Operation, ReadSettings, Settings, Shielded, UnimplementedCallError
-from ._request_record import write_ttl_removal
+from ._protocol import Operation, ReadSettings, Settings, Shielded
 from .results import MountInfo
 
 _RENEWALS_PER_TTL = 4
@@ -53,6 +52,8 @@ class Scope:
         self.info = info
         self.committed_generation = 0
         """That of the last commit of the with block."""
+        self.kept_until = info.mounted_time + info.ttl if info.ttl else None
+        """The earliest time at which the mount can expire, or None once the executor has confirmed that it cannot."""
         self._is_unmounted = False
         self._is_stopped = threading.Event()
         self._hold = contextlib.ExitStack()
@@ -77,29 +78,34 @@ class Scope:
         ttl = self.info.ttl
         while not self._is_stopped.wait(_get_renewal_seconds(ttl)):
             try:
-                ttl = run_blocking(settings, operations.renew(self.info.path)).ttl
+                ttl = run_blocking(settings, self._send_renewal(None))
             except errors.NotFoundError:
                 self.stop_renewals()
             except errors.SnapwsError:
                 pass  # The executor is not accepting renewals, so the TTL is not running.
 
-    def remove_ttl(self) -> Operation[None]:
-        """Hand the mount over to the caller."""
-        if self.info.ttl:
-            try:
-                yield from operations.renew(self.info.path, ttl=0)
-            except errors.NotFoundError:
-                pass  # A record would replace that of the next mount at the path.
-            except errors.SnapwsError:
-                write_ttl_removal(self.info.path, self.info.mount_id)
+    def _send_renewal(self, ttl: timedelta | None) -> Operation[timedelta | None]:
+        start = datetime.now(UTC)
+        ttl = (yield from operations.renew(self.info.path, ttl=ttl)).ttl
+        self.kept_until = start + ttl if ttl else None
+        return ttl
+
+    def confirm_kept(self) -> Operation[tuple[bool, datetime | None]]:
+        """Remove the TTL. Return whether the mount may exist, and when it can expire if the executor did not answer."""
+        try:
+            yield from self._send_renewal(timedelta(0))
+        except errors.NotFoundError:
+            return False, None
+        except errors.SnapwsError:
+            return True, self.kept_until
+        return True, None
 
     def enter(self, *, needs_ttl: bool) -> Operation[None]:
         """Start a with block. needs_ttl gives a mount without one the default TTL."""
         try:
             if needs_ttl and not self.info.ttl:
-                with contextlib.suppress(UnimplementedCallError):
-                    renewed = yield from operations.renew(self.info.path, ttl=operations.DEFAULT_TTL)
-                    self.info = dataclasses.replace(self.info, ttl=renewed.ttl)
+                ttl = yield from self._send_renewal(operations.DEFAULT_TTL)
+                self.info = dataclasses.replace(self.info, ttl=ttl)
             yield from self.start_renewals()
         except GeneratorExit:
             raise
@@ -133,8 +139,9 @@ class Scope:
             yield from operations.end_own_mount(path, mount_id=self.info.mount_id)
         except errors.SnapwsError as error:
             if not isinstance(error, errors.OutcomeUnknownError) or (yield from operations.may_be_mounted(self.info)):
-                yield from self.remove_ttl()
+                _, kept_until = yield from self.confirm_kept()
                 errors.note_kept_mount(pending_error or error, path)
+                errors.note_expiry(pending_error or error, kept_until)
                 if pending_error is None:
                     raise
                 return

@@ -1,17 +1,17 @@
 """The blocking client."""
 
 import contextlib
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Mapping
 from typing import Concatenate, ParamSpec, Self, TypeVar
 
-from . import _checkpoints, _files, _maintenance, _purge, _rerun, _watch
+from . import _checkpoints, _files, _listing, _maintenance, _namespaces, _proposals, _purge, _rerun, _watch
 from . import _operations as operations
 from ._base import BaseClient, BaseMount, copy_documentation
 from ._blocking import run_blocking
 from ._interrupts import MountTracker
 from ._protocol import Operation, Stream, StrPath
 from .errors import SnapwsError
-from .results import MountInfo
+from .results import MountInfo, Workspace
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -51,11 +51,13 @@ def _bind(operation: Callable[Concatenate[StrPath, P], Operation[T]]) -> Callabl
 class Client(BaseClient):
     """A client of one executor, safe for use by several threads and after a fork.
 
-    socket defaults to that of the command line. timeout bounds each operation, retries included.
+    socket, or the endpoint of a gateway, defaults to that of the command line, and so do token and ca_file.
+    timeout bounds each operation, retries included.
     """
 
     def close(self) -> None:
-        """Do nothing: no connection outlives its call. Mounts are not affected."""
+        """Close the idle connections to a gateway. Mounts are not affected, and the client stays usable."""
+        self._close_idle_connections()
 
     def __enter__(self) -> Self:
         return self
@@ -90,18 +92,32 @@ class Client(BaseClient):
 
         path omits other paths, and generations without a match. The client's timeout bounds the whole iteration.
         workspace_id and generation_id are those of the result that gave after, as in put.
+        An after above 0 needs the latter.
         """
         call = _watch.build_call(workspace, after, path, workspace_id, generation_id)
         with contextlib.closing(Stream(self._settings, call)) as stream:
             while message := self._execute(stream.receive()):
                 yield _watch.decode_event(message)
 
+    def iterate_workspaces(
+        self, *, prefix: str = "", labels: Mapping[str, str] | None = None, after: str = "", limit: int = 0
+    ) -> Generator[Workspace, None, None]:
+        """Like list_workspaces, but hold one page at a time. The client's timeout bounds each page."""
+        pager = _listing.WorkspacePager(prefix, labels, after, limit)
+        while pager.has_more:
+            yield from self._execute(pager.read_page())
+
     mount = _expose_mount(operations.mount)
     create = _expose(operations.create)
     compare_source = _expose(operations.compare_source)
     list_protected_paths = _expose(operations.list_protected_paths)
     fork = _expose(operations.fork)
-    list_workspaces = _expose(operations.list_workspaces)
+    list_workspaces = _expose(_listing.list_workspaces)
+    update_labels = _expose(_listing.update_labels)
+    set_quota = _expose(_listing.set_quota)
+    list_quotas = _expose(_listing.list_quotas)
+    create_namespace = _expose(_namespaces.create_namespace)
+    list_namespaces = _expose(_namespaces.list_namespaces)
     list_deleted_workspaces = _expose(operations.list_deleted_workspaces)
     delete = _expose(operations.delete)
     undelete = _expose(operations.undelete)
@@ -112,9 +128,12 @@ class Client(BaseClient):
     get_rules = _expose(operations.get_rules)
     set_rules = _expose(operations.set_rules)
     update_rules = _expose(operations.update_rules)
+    update_configuration = _expose(operations.update_configuration)
     list_mounts = _expose(operations.list_mounts)
     get_status = _expose(operations.get_status)
+    check = _expose(operations.check)
     commit = _expose(operations.commit)
+    abort_commit = _expose(operations.abort_commit)
     rebase = _expose(operations.rebase)
     unmount = _expose(operations.unmount)
     read_log = _expose(operations.read_log)
@@ -122,6 +141,7 @@ class Client(BaseClient):
     read_patch = _expose(_files.read_patch)
     list_files = _expose(_files.list_files)
     read_file = _expose(_files.read_file)
+    commit_files = _expose(_files.commit_files)
     put = _expose(_files.put)
     create_from_tar = _expose(_files.create_from_tar)
     restore = _expose(operations.restore)
@@ -134,6 +154,7 @@ class Client(BaseClient):
     collect = _expose(operations.collect)
     verify = _expose(operations.verify)
     get_cluster_status = _expose(operations.get_cluster_status)
+    check_stop = _expose(operations.check_stop)
     run = _expose_run(_rerun.run)
     reserve = _expose(operations.reserve)
     drain = _expose(_maintenance.drain)
@@ -141,6 +162,9 @@ class Client(BaseClient):
     checkpoint = _expose(_checkpoints.checkpoint)
     list_checkpoints = _expose(_checkpoints.list_checkpoints)
     delete_checkpoint = _expose(_checkpoints.delete_checkpoint)
+    diff_checkpoint = _expose(_proposals.diff_checkpoint)
+    read_checkpoint_patch = _expose(_proposals.read_checkpoint_patch)
+    merge = _expose(_proposals.merge)
     renew = _expose(operations.renew)
     cancel_drain = _expose(_maintenance.cancel_drain)
     cleanup = _expose(_maintenance.cleanup)
@@ -173,6 +197,8 @@ class Mount(BaseMount):
     checkpoint = _bind(_checkpoints.checkpoint)
     renew = _bind(operations.renew)
     get_status = _bind(operations.get_status)
+    check = _bind(operations.check)
     commit = _bind(operations.commit)
+    abort_commit = _bind(operations.abort_commit)
     rebase = _bind(operations.rebase)
     unmount = _bind(operations.unmount)

@@ -23,7 +23,7 @@ class WatchEvent:
 
 def build_call(workspace: str, after: int | None, path: StrPath, workspace_id: str, generation_id: str) -> Call:
     request = {"workspace": workspace, "afterGeneration": after, "path": operations._encode_path(path)}
-    return Call("Watch", request | operations._encode_ids(workspace_id, generation_id))
+    return Call("Watch", request | operations._encode_ids(after, workspace_id, generation_id))
 
 
 def decode_event(message: Message) -> WatchEvent:

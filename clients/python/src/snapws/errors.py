@@ -1,6 +1,7 @@
 """One exception for each error code of the API."""
 
 from collections.abc import Sequence
+from datetime import datetime
 from pathlib import Path
 from typing import ClassVar
 
@@ -14,6 +15,8 @@ class SnapwsError(Exception):
     retryable: ClassVar[bool] = False
     kept_path: Path | None = None
     """The mount that a run or a with block left in place, because it may hold unsaved work."""
+    kept_until: datetime | None = None
+    """Set if the executor has not confirmed that kept_path has no TTL. That mount can expire from this time on."""
     committed_generation: int = 0
     """The generation of a commit that was applied before this error: an unreported one, or that of a with block."""
     _is_from_executor: bool = False
@@ -63,6 +66,18 @@ class BaseReadFailedError(SnapwsError):
     """A read of the mount failed, or may have. It keeps its changes, which commit(to_fork=...) can save."""
 
     code = "base_read_failed"
+
+
+class SupersededError(SnapwsError):
+    """Another copy of the mount's checkpoint has committed. commit(accept_superseded=True) saves it without a merge."""
+
+    code = "superseded"
+
+
+class HistoryLostError(SnapwsError):
+    """Storage lost a generation that the mount had. It keeps its files, which commit(to_fork=...) can save."""
+
+    code = "history_lost"
 
 
 class InternalError(SnapwsError):
@@ -116,6 +131,13 @@ def note_kept_mount(error: BaseException, path: Path) -> None:
     if vars(error).get("kept_path") != path:
         error.add_note(f"the mount is kept at {str(path)!r}")
         vars(error)["kept_path"] = path
+
+
+def note_expiry(error: BaseException, kept_until: datetime | None) -> None:
+    """Give any exception a note and the attribute kept_until, unless that is None."""
+    if kept_until and vars(error).get("kept_until") != kept_until:
+        error.add_note(f"the mount can expire from {kept_until.isoformat()} on, unless it is renewed with ttl=0")
+        vars(error)["kept_until"] = kept_until
 
 
 def note_left_mount(error: BaseException, path: Path) -> None:

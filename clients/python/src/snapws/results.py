@@ -38,12 +38,16 @@ class CreateResult:
     skipped: list[SkippedPath]
     replayed: bool = False
     """As in CommitResult."""
+    generation_id: str = field(default="", compare=False)
+    """As in CommitResult."""
 
 
 @dataclass(frozen=True)
 class RestoreResult:
     generation: int
     replayed: bool
+    """As in CommitResult."""
+    generation_id: str = field(default="", compare=False)
     """As in CommitResult."""
 
 
@@ -70,9 +74,13 @@ class MountInfo:
     cgroup: Path | None = None
     checkpoint: str = ""
     """The one that the mount resumed, if any."""
+    read_tracking: str = field(default="", compare=False, kw_only=True)
+    """Empty if the mount tracks no read, else "exact", or "all" if every tracked path counts as read."""
     ttl: timedelta | None = field(default=None, compare=False)
     timings: dict[str, float] = field(default_factory=dict, compare=False)
     """The milliseconds of the call mount, by phase. Empty in a list of mounts."""
+    generation_id: str = field(default="", compare=False)
+    """As in CommitResult."""
 
 
 @dataclass(frozen=True)
@@ -116,12 +124,16 @@ class CommitResult:
     """The milliseconds of this call, by phase."""
     generation_id: str = field(default="", compare=False)
     """Set only by put, for a later put or watch that names generation."""
+    merged_paths: list[str] = field(default_factory=list)
+    """The files of commit_files or put whose saved content may have another commit's changes. Read them again."""
 
 
 @dataclass(frozen=True)
 class RebaseResult:
     generation: int
     skipped: list[SkippedPath]
+    generation_id: str = field(default="", compare=False)
+    """As in CommitResult."""
 
 
 @dataclass(frozen=True)
@@ -130,6 +142,13 @@ class Workspace:
     generation: int
     expires_time: datetime | None = None
     """Set for a fork with a TTL."""
+    labels: dict[str, str] = field(default_factory=dict, hash=False)
+    created_time: datetime | None = field(default=None, compare=False)
+    """None if generation 1 was collected before format version 4."""
+    commit_time: datetime | None = field(default=None, compare=False)
+    source: str = field(default="", compare=False)
+    """What fork made the workspace from, since format version 4. It is the name at that time."""
+    source_generation: int = field(default=0, compare=False)
 
 
 @dataclass(frozen=True)
@@ -154,6 +173,13 @@ class Generation:
     total_bytes: int
     labels: dict[str, str] = field(default_factory=dict)
     """The labels of the mount that committed it."""
+    generation_id: str = field(default="", compare=False)
+    """As in CommitResult."""
+    subject: str = ""
+    """The subject of the token that made it. Unlike author, a caller cannot choose it."""
+    source: str = field(default="", kw_only=True)
+    """As in Workspace, for generation 1."""
+    source_generation: int = field(default=0, kw_only=True)
 
 
 @dataclass(frozen=True)
@@ -161,7 +187,10 @@ class MergeRule:
     """The merge mode of the paths that match a glob."""
 
     glob: str
-    mode: Literal["text", "union", "json", "none"]
+    mode: Literal["text", "union", "json", "json-unordered", "none"]
+
+
+GitCheckout = Literal["shared", "private"]
 
 
 @dataclass(frozen=True)
@@ -173,8 +202,18 @@ class PathRules:
     exclude: list[str] = field(default_factory=list)
     merge: list[MergeRule] = field(default_factory=list)
     """The last matching rule says how a path is merged, with or without a merge argument."""
+    track_reads: list[str] = field(default_factory=list, kw_only=True)
+    """As in mount, for every new mount. Only update_configuration sets it and the next three."""
+    git_checkout: GitCheckout = field(default="shared", kw_only=True)
+    """A private checkout of another branch saves its refs and objects, and not its HEAD, index and tracked files."""
+    git_shared: list[str] = field(default_factory=list, kw_only=True)
+    """These paths are saved from the work tree of a private checkout too."""
+    regenerable_if_ignored: list[str] = field(default_factory=list, kw_only=True)
+    """A match is regenerable if a .gitignore of the mount's base ignores it, and Git tracks nothing there."""
     max_bytes: int = 0
     """The limit of set_max_bytes, or 0. set_rules ignores it."""
+    labels: dict[str, str] = field(default_factory=dict)
+    """Those of update_labels. set_rules ignores them."""
 
 
 @dataclass(frozen=True)
@@ -191,16 +230,28 @@ class Location:
 class Node:
     name: str
     zone: str
-    state: Literal["ready", "recovering", "unreachable", "diverged", "invalid_certificate"]
+    state: Literal["ready", "recovering", "waiting", "unreachable", "diverged", "invalid_certificate"]
     address: str
     applied_index: int
-    membership: Literal["voter", "joining", "leaving"]
+    membership: Literal["voter", "joining", "leaving", "demoted"]
+    cell: int = 0
+
+
+@dataclass(frozen=True)
+class CellStatus:
+    cell: int
+    leader: str | None
+    problem: str | None
 
 
 @dataclass(frozen=True)
 class ClusterStatus:
     leader: str | None
+    """That of cell 0."""
     nodes: list[Node]
+    problem: str | None = None
+    """The nodes without which restarted nodes cannot start, and what an operator can do."""
+    cells: list[CellStatus] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -223,6 +274,19 @@ class RunResult:
     """The milliseconds of mount, command, commit, reservation and unmount, summed over the executions."""
     left_paths: list[Path] = field(default_factory=list)
     """The mounts other than kept_path that could not be removed. They keep their TTL."""
+    kept_until: datetime | None = None
+    """Set if the executor has not confirmed that kept_path has no TTL. That mount can expire from this time on."""
+    generation_id: str = field(default="", compare=False)
+    """As in CommitResult."""
+    checkpoint: str = ""
+    """The ID of the proposal of a run with propose. generation is then the run's base."""
+
+
+@dataclass(frozen=True)
+class AbortResult:
+    aborted: bool
+    """False if the mount had no request."""
+    request_id: str
 
 
 @dataclass(frozen=True)

@@ -12,6 +12,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/overlay"
 	"github.com/quillfern/snapws/internal/executor/snapshot/plaincopy"
+	"github.com/quillfern/snapws/internal/executor/snapshot/pool"
 	"github.com/quillfern/snapws/internal/executor/snapshot/statedir"
 )
 
@@ -20,7 +21,7 @@ const Auto = "auto"
 
 // Open opens the named backend, which keeps its state under directory.
 // An error matches overlay.ErrUnsupported if the overlay backend cannot work here.
-func Open(name, directory string) (snapshot.Backend, error) {
+func Open(name, directory string, poolOptions pool.Options) (snapshot.Backend, error) {
 	if name != Auto && name != overlay.Name && name != plaincopy.Name {
 		return nil, apierror.New(apierror.InvalidArgument, "backend %q is not one of auto, overlay and copy", name)
 	}
@@ -45,7 +46,7 @@ func Open(name, directory string) (snapshot.Backend, error) {
 		}
 	}
 	if name != plaincopy.Name {
-		backend, err := overlay.Open(filepath.Join(directory, overlay.Name), overlay.Options{})
+		backend, err := overlay.Open(filepath.Join(directory, overlay.Name), overlay.Options{Pool: poolOptions})
 		if err == nil {
 			return backend, nil
 		} else if name == overlay.Name || !errors.Is(err, overlay.ErrUnsupported) || apierror.HasCode(err, apierror.NoSpace) {

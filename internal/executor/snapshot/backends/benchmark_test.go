@@ -203,17 +203,17 @@ func BenchmarkRead(b *testing.B) {
 	times.report(b)
 }
 
-// TestMountsUseLittleDisk counts the blocks of 150 mounts' private directories.
+// TestMountsUseLittleDisk counts the blocks of 150 mounts' private directories, and those that they have written in the sparse pool.
 func TestMountsUseLittleDisk(t *testing.T) {
-	// A volume has metadata of its own. With less than 6 GiB free, it would also be preallocated.
 	maxBytesPerMount := map[string]int64{variantUnlimited: 64 << 10, variantOverlay: 192 << 10}
 	forEachVariant(t, []string{variantUnlimited, variantOverlay}, func(f *fixture) {
 		base := f.createBase("seq 500000 >large")
-		for range 150 {
+		for range 149 {
 			f.mount(base)
 		}
+		f.runScript(f.mount(base).Target, "sync --file-system .")
 		var totalBytes int64
-		require.NoError(f, filepath.WalkDir(f.getPath("state/overlay/mounts"), func(path string, _ fs.DirEntry, _ error) error {
+		require.NoError(f, filepath.WalkDir(f.getPath("state/overlay"), func(path string, _ fs.DirEntry, _ error) error {
 			var stat unix.Stat_t
 			err := unix.Lstat(path, &stat)
 			totalBytes += stat.Blocks * 512

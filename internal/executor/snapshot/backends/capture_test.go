@@ -269,3 +269,20 @@ func TestDeletedUpperDirectoryIsNotCapturedAsUnchanged(t *testing.T) {
 		require.NoDirExists(f, mount.Target)
 	})
 }
+
+// A commit asks for the ID of each path that it saves, and must not have to open it.
+func TestCaptureHasTheIDsOfItsNewPaths(t *testing.T) {
+	forEachVariant(t, allVariants, func(f *fixture) {
+		mount := f.mount(f.createBase("echo 1 >base"))
+		f.runScript(mount.Target, "mkdir d; echo 2 >d/file")
+		first := f.capture(mount)
+		fileID, directoryID := first.FindFileOrigin("d/file").ID, first.GetDirectoryID("d")
+		require.NotZero(f, fileID)
+		second := f.capture(mount) // It takes the file from the stat cache.
+		f.runScript(mount.Target, "mv d e")
+		for _, capture := range []*snapshot.Capture{first, second} {
+			require.Equal(f, fileID, capture.GetFileID("d/file"))
+			require.Equal(f, directoryID, capture.GetDirectoryID("d"))
+		}
+	})
+}

@@ -25,17 +25,19 @@ import (
 	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/overlay"
+	"github.com/quillfern/snapws/internal/executor/snapshot/pool"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/metrics"
+	"github.com/quillfern/snapws/test/testcluster"
 )
 
 const (
 	variantCopy    = "copy"
 	variantOverlay = "overlay"
 	variantLoop    = "loop"
-	// variantUnlimited is an overlay without a size limit, and so without a volume.
+	// variantUnlimited is an overlay without a size limit.
 	variantUnlimited = "unlimited"
 
 	defaultSizeLimit = 60 << 30
@@ -50,10 +52,10 @@ var (
 
 // testBase is a generation whose chunks are spread over several segment files.
 type testBase struct {
-	workspaceID id.Workspace
-	tree        manifest.Tree
-	locations   map[chunk.Hash]testLocation
-	segments    map[string]bool
+	workspaceID, forkID id.Workspace
+	tree                manifest.Tree
+	locations           map[chunk.Hash]testLocation
+	segments            map[string]bool
 	// cachedTrees maps the digest of each generation that was used to its tree. A workspace's bases share it.
 	cachedTrees *sync.Map
 	isRemounted bool
@@ -65,6 +67,7 @@ type testLocation struct {
 }
 
 func (b *testBase) WorkspaceID() id.Workspace       { return b.workspaceID }
+func (b *testBase) ForkID() id.Workspace            { return b.forkID }
 func (b *testBase) HasSegmentFile(path string) bool { return b.segments[path] }
 func (b *testBase) MarkRemounted()                  { b.isRemounted = true }
 
@@ -89,7 +92,9 @@ func (b *testBase) FindTree(digest manifest.Digest) (manifest.Tree, bool) {
 
 // applyChanges returns the next generation. changes has no new chunks.
 func (b *testBase) applyChanges(changes []manifest.Entry) *testBase {
-	return &testBase{workspaceID: b.workspaceID, tree: b.tree.Apply(changes), locations: b.locations, segments: b.segments, cachedTrees: b.cachedTrees}
+	return &testBase{
+		workspaceID: b.workspaceID, forkID: b.forkID, tree: b.tree.Apply(changes), locations: b.locations, segments: b.segments, cachedTrees: b.cachedTrees,
+	}
 }
 
 func (b *testBase) LocateChunkFile(hash chunk.Hash) (string, int64, bool) {
@@ -111,6 +116,9 @@ func (b *testBase) ReadChunk(_ context.Context, ref chunk.Ref, _ []byte) ([]byte
 	return data, chunk.Verify(ref.Hash, data)
 }
 
+// poolOptions is sparse because a mount that a test leaves open keeps its pool until the process ends.
+var poolOptions = pool.Options{IsSparse: true}
+
 // fixture is one backend in a temporary directory.
 type fixture struct {
 	testing.TB
@@ -128,6 +136,9 @@ func forEachVariant(t *testing.T, variants []string, test func(*fixture)) {
 }
 
 func newFixture(t testing.TB, variant string) *fixture {
+	if variant != variantCopy {
+		testcluster.RequireIntegration(t)
+	}
 	directory, err := os.MkdirTemp("", "snapshot")
 	require.NoError(t, err)
 	directory, err = filepath.EvalSymlinks(directory)
@@ -155,19 +166,17 @@ func (f *fixture) open() {
 	var err error
 	switch f.variant {
 	case variantCopy:
-		backend, err = Open("copy", f.getPath("state"))
+		backend, err = Open("copy", f.getPath("state"), poolOptions)
 	case variantLoop:
-		backend, err = overlay.Open(f.getPath("state", "overlay"), overlay.Options{ForceLoopDevices: true})
+		backend, err = overlay.Open(f.getPath("state", "overlay"), overlay.Options{Pool: poolOptions, ForceLoopDevices: true})
 	default:
-		backend, err = Open("overlay", f.getPath("state"))
+		backend, err = Open("overlay", f.getPath("state"), poolOptions)
 	}
 	if errors.Is(err, overlay.ErrUnsupported) && os.Getenv("SNAPWS_REQUIRE_OVERLAY") != "1" {
 		f.Skip(err)
 	}
 	require.NoError(f, err)
-	if f.backend = backend; f.getSizeLimit() > 0 {
-		require.NoError(f, backend.PrepareSizeLimits(f.getSizeLimit()))
-	}
+	f.backend = backend
 }
 
 func (f *fixture) getSizeLimit() int64 {

@@ -17,12 +17,14 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
 // TestWithoutPrivilege repeats the suite as an ordinary user, for whom only the copy backend works.
 func TestWithoutPrivilege(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	requireRoot(t)
 	command := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.run=^Test/^copy$", "-test.v")
 	command.Dir, command.Env = "/", append(os.Environ(), "SNAPWS_REQUIRE_OVERLAY=0", "TMPDIR=/tmp")
@@ -381,4 +383,26 @@ func TestLayersOutliveTheirManifests(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestDivergedForksKeepTheirOwnLayers(t *testing.T) {
+	const counter = "snapws_overlay_image_entries_total"
+	f := newFixture(t, variantOverlay)
+	root := f.createBase("seq 1000 | xargs touch")
+	f.mount(root)
+	var forks [2]*testBase
+	for index := range forks {
+		changes := make([]manifest.Entry, 10)
+		for number := range changes {
+			changes[number] = manifest.Entry{Path: fmt.Sprint("fork", index, "-", number), Kind: manifest.File, Mode: 0o644}
+		}
+		forks[index] = root.applyChanges(changes)
+		forks[index].forkID = id.New[id.Workspace]()
+		require.Equal(t, 10, f.measureCounter(counter, func() { f.mount(forks[index]) }), "a fork shares its root's base")
+	}
+	for _, fork := range forks {
+		require.Zero(t, f.measureCounter(counter, func() { require.Len(t, f.scan(f.mount(fork).Target), 1010) }))
+	}
+	f.backend.DropLayers(root.workspaceID)
+	require.Equal(t, 1010, f.measureCounter(counter, func() { f.mount(forks[0]) }))
 }

@@ -205,9 +205,9 @@ func TestStoredCopyRecord(t *testing.T) {
 	f := newFixture(t, variantCopy)
 	mount := f.mount(f.createBase("echo 1 >file"))
 	f.stop()
-	_, err := Open("overlay", f.getPath("state"))
+	_, err := Open("overlay", f.getPath("state"), poolOptions)
 	require.ErrorContains(t, err, "unmount them before switching")
-	_, err = Open("other", f.getPath("state"))
+	_, err = Open("other", f.getPath("state"), poolOptions)
 	f.requireCode(err, apierror.InvalidArgument)
 
 	path := f.getPath("state/copy/mounts", mount.ID.String(), "record.json")

@@ -13,7 +13,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 )
 
-// BenchmarkSizeLimit compares what a run does with and without a volume.
+// BenchmarkSizeLimit compares what a run does with and without the pool.
 func BenchmarkSizeLimit(b *testing.B) {
 	for _, variant := range []string{variantUnlimited, variantOverlay} {
 		b.Run(variant+"/writes", func(b *testing.B) {

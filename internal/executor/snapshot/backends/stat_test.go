@@ -1,8 +1,12 @@
 package backends
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -56,6 +60,44 @@ func TestOneDeviceAndDistinctNumbersOfLinkedFiles(t *testing.T) {
 	})
 }
 
+// JavaScript reads an inode number as a float64. The sizes lie on both sides of that from which a base image is compact.
+func TestInodeNumbersAreDistinctAsFloats(t *testing.T) {
+	forEachVariant(t, overlayVariants, func(f *fixture) {
+		for _, fileCount := range []int{300, 4200} {
+			random := rand.New(rand.NewPCG(uint64(fileCount), 0))
+			base := f.createBase(fmt.Sprintf("mkdir a b c; ln -s a link; seq 9 >a/text; for d in a b c; do (cd $d; seq %d | xargs touch); done", fileCount/3))
+			for generation := range 4 {
+				for _, isReadOnly := range []bool{true, false} {
+					spec := f.newSpec(base)
+					spec.ReadOnly = isReadOnly
+					mount := f.mountSpec(spec)
+					if !isReadOnly {
+						f.runScript(mount.Target, fmt.Sprintf("mkdir new%d; seq %d | (cd new%[1]d; xargs touch); echo %[1]d >>a/text; mv b/%[3]d c/moved%[1]d",
+							generation, 1+random.IntN(150), 1+generation))
+					}
+					paths, devices := map[float64]string{}, map[uint64]bool{}
+					require.NoError(f, filepath.WalkDir(mount.Target, func(path string, _ fs.DirEntry, err error) error {
+						var stat unix.Stat_t
+						err = errors.Join(err, unix.Lstat(path, &stat))
+						require.Empty(f, paths[float64(stat.Ino)], "%q has the number of another path", path)
+						paths[float64(stat.Ino)], devices[stat.Dev] = path, true
+						return err
+					}))
+					require.Greater(f, len(paths), fileCount)
+					require.Len(f, devices, 1)
+					if !isReadOnly {
+						capture, err := mount.Capture(f.Context(), snapshot.CaptureOptions{})
+						require.NoError(f, err)
+						base = f.deriveBase(base, capture)
+						capture.Close()
+					}
+					require.NoError(f, mount.Unmount(f.Context(), nil))
+				}
+			}
+		}
+	})
+}
+
 func TestMappedWritesInMemoryFileSystems(t *testing.T) {
 	testcluster.RequirePrivilege(t)
 	for _, test := range []struct{ variant, fileSystem string }{{variantOverlay, "tmpfs"}, {variantCopy, "tmpfs"}, {variantCopy, "ramfs"}} {
@@ -90,7 +132,7 @@ func TestCopyInAnOverlayKeepsItsStatCache(t *testing.T) {
 	spec.Target = outer + "/copy"
 	mount := inner.mountSpec(spec)
 	require.Zero(t, f.measureCounter(hashedCounter, func() { inner.requireChanges(mount, "") }))
-	require.Equal(t, "copy\n", f.runScript(outer, "ls -A"))
+	require.Equal(t, "copy\n", f.runScript(outer, "ls -A -I '.snapws-mount-*'"))
 	require.NoError(t, mount.Unmount(t.Context(), nil))
 }
 

@@ -35,7 +35,10 @@ func repeatWhileBusy(operation func() error) error {
 }
 
 // The namespace keeps other programs from inheriting a bind mount, which would keep its source busy.
-func TestMain(m *testing.M) { testcluster.RunInMountNamespace(m) }
+func TestMain(m *testing.M) {
+	snapshot.RunOpenerChild()
+	testcluster.RunInMountNamespace(m)
+}
 
 // checkBusyWhileRunning checks that a process keeps a mount busy, and can still write to it afterwards.
 func checkBusyWhileRunning(f *fixture, arguments ...string) {
@@ -106,4 +109,51 @@ func TestUnmountChecksTheFinalContent(t *testing.T) {
 			f.requireChanges(mount, "~file +late")
 		}
 	})
+}
+
+// Each round writes after one more of the unmount's checks, until there is none left.
+func TestWriteThroughAnInheritedCopyIsSeenOrFails(t *testing.T) {
+	requireMountNamespaces(t)
+	forEachVariant(t, []string{variantOverlay}, func(f *fixture) {
+		base := f.createBase("")
+		for _, hasMountPoint := range []bool{false, true} {
+			for round, isWritten := 1, true; isWritten; round++ {
+				spec := f.newSpec(base)
+				if hasMountPoint {
+					require.NoError(f, os.Mkdir(spec.Target, 0o700))
+				}
+				mount, sandbox := f.mountSpec(spec), exec.Command("unshare", "--mount", "sh", "-c", "echo; cat")
+				stop, checkCount := f.startProcess(sandbox), 0
+				isWritten = false
+				err := mount.Unmount(f.Context(), func(capture *snapshot.Capture) error {
+					if checkCount++; listChanges(base, capture) != "" {
+						return errUncommitted
+					} else if checkCount == round {
+						isWritten = writeFile(fmt.Sprintf("/proc/%d/root%s/late", sandbox.Process.Pid, mount.Target), "1") == nil
+					}
+					return nil
+				})
+				require.NoError(f, stop())
+				if isWritten {
+					f.requireCode(err, apierror.UncommittedChanges)
+					f.runScript(mount.Target, "echo 2 >later")
+					f.requireChanges(mount, "+late +later")
+					err = mount.Unmount(f.Context(), nil)
+				}
+				require.NoError(f, err)
+				require.Equal(f, hasMountPoint, unix.Access(mount.Target, unix.F_OK) == nil)
+			}
+		}
+	})
+}
+
+func TestRecoveryUndoesTheReadOnlyFlagOfAnInterruptedUnmount(t *testing.T) {
+	f := newFixture(t, variantOverlay)
+	mount := f.mount(f.createBase(""))
+	f.stop()
+	require.NoError(t, unix.MountSetattr(unix.AT_FDCWD, mount.Target, 0, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}))
+	f.open()
+	recovered := f.recover(mount.Spec)
+	f.runScript(mount.Target, "touch new")
+	f.requireChanges(recovered, "+new")
 }

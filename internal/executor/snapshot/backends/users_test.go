@@ -161,6 +161,20 @@ func TestMovedOverlayIsNotMountedTwice(t *testing.T) {
 	f.requireRecoveryFailure(mount.Spec, "another program has moved")
 }
 
+// Two overlays on one upper directory would each miss the other's files.
+func TestDetachedOverlayWithAUserIsNotMountedTwice(t *testing.T) {
+	forEachVariant(t, overlayVariants, func(f *fixture) {
+		mount := f.mount(f.createBase("mkdir -p d/e"))
+		stop := f.startProcess(newScriptCommand(mount.Target+"/d/e", "echo; cat; touch late"))
+		f.stop()
+		require.NoError(f, unix.Unmount(mount.Target, unix.MNT_DETACH))
+		f.requireRecoveryFailure(mount.Spec, "is still inside")
+		require.NoError(f, stop())
+		f.open()
+		f.requireChanges(f.recover(mount.Spec), "+d/e/late")
+	})
+}
+
 func TestPathOfAHiddenCopyCannotBeCreated(t *testing.T) {
 	f := newFixture(t, variantCopy)
 	base := f.createBase("mkdir logs")
@@ -170,5 +184,5 @@ func TestPathOfAHiddenCopyCannotBeCreated(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, f.replace(mount, base, createPath))
-	require.Equal(t, filepath.Base(mount.Target)+"\n", f.runScript(f.getPath("runs"), "ls -A"))
+	require.Equal(t, filepath.Base(mount.Target)+"\n", f.runScript(f.getPath("runs"), "ls -A -I '.snapws-mount-*'"))
 }

@@ -47,8 +47,10 @@ const (
 	direntSize     = 12
 	// rootNid is the first slot, because inode number 0 reads as a deleted directory entry.
 	rootNid = 1
-	// maxBodyBlock keeps the inode numbers of a body of up to 2 GiB within 32 bits, as the file handles of older kernels require.
-	maxBodyBlock = (1<<32*nidUnit - 2<<30) / BlockSize
+	// maxImageBytes keeps inode numbers within 32 bits, as the file handles of older kernels require. maxDataBytes of it are for directories and chunk indexes.
+	maxImageBytes, maxDataBytes = 1 << 32 * nidUnit, 2 << 30
+	// The numbers of an image are distinct as float64 after any bits above the 32nd are set, and those of a compact one after bits below the 58th are.
+	inodeSpacing, compactInodeSpacing = 1 << 11 * nidUnit, 1 << 5 * nidUnit
 
 	formatExtended     = 1
 	layoutPlain        = 0 << 1
@@ -56,6 +58,9 @@ const (
 	layoutChunks       = 4 << 1
 	chunkFormatIndexes = 0x20
 )
+
+// The root of a compact image has these two directories. The layer is in the second.
+const EmptyDirectory, ContentDirectory = "empty", "layer"
 
 // fileTypes maps a kind to its directory entry type. A deletion is an overlayfs whiteout: the character device 0:0.
 var fileTypes = [...]uint8{manifest.File: 1, manifest.Directory: 2, manifest.Absent: 3, manifest.Symlink: 7}
@@ -65,27 +70,50 @@ var littleEndian = binary.LittleEndian
 // Locator returns the position of a chunk. It is called for the chunks of each file in order.
 type Locator func(chunk.Hash) (segmentPath string, offset int64, ok bool)
 
-// Image is an encoded file system: a header, a hole of random size, and a body.
+// Image is an encoded file system: a header, a hole of random size, and a sparse body.
 //
 // An inode's number is its position, and its change time equals its modification time. Without the hole, a rebuilt
 // image would repeat the whole stat data of a file whose content changed, and Git or restic would miss that change.
 type Image struct {
-	Header, Body []byte
-	// BodyOffset is the position of Body in the image file.
-	BodyOffset int64
+	// body is stored without the gaps between its extents, and starts at bodyOffset of the image file.
+	header, body []byte
+	extents      []extent
+	bodyOffset   int64
 	// Devices lists the segments in the order in which the mount must name them.
 	Devices []string
 	// EntryCount is the number of inodes besides the root.
 	EntryCount int
 }
 
+// An extent is the part of Image.body from offset to the next extent. It belongs at address, which is relative to Image.bodyOffset.
+type extent struct {
+	offset  int
+	address int64
+}
+
 // Write writes the image to an empty file, which becomes sparse.
 func (i Image) Write(file io.WriterAt) error {
-	_, err := file.WriteAt(i.Header, 0)
-	if err == nil {
-		_, err = file.WriteAt(i.Body, i.BodyOffset)
+	const maxWriteBytes = 1 << 20
+	buffer, bufferAddress := slices.Clone(i.header), -i.bodyOffset
+	for index, current := range i.extents {
+		gap := current.address - bufferAddress - int64(len(buffer))
+		if gap >= BlockSize || len(buffer) >= maxWriteBytes {
+			if _, err := file.WriteAt(buffer, i.bodyOffset+bufferAddress); err != nil {
+				return err
+			}
+			buffer, bufferAddress, gap = buffer[:0], current.address, 0
+		}
+		buffer = append(append(buffer, make([]byte, gap)...), i.getExtentData(index)...)
 	}
+	_, err := file.WriteAt(buffer, i.bodyOffset+bufferAddress)
 	return err
+}
+
+func (i Image) getExtentData(index int) []byte {
+	if index == len(i.extents)-1 {
+		return i.body[i.extents[index].offset:]
+	}
+	return i.body[i.extents[index].offset:i.extents[index+1].offset]
 }
 
 type dirent struct {
@@ -102,11 +130,14 @@ type Layout struct {
 	image    Image
 	children map[string][]manifest.Entry
 	now      int64
+	// spacing is the alignment of inodes, in bytes.
+	spacing int64
 	// bodyBlock is the distance in blocks from the header's last block to the body.
 	bodyBlock uint32
 	// blockAddressOffsets lists the fields that hold a block address relative to the body.
 	blockAddressOffsets []int
 	files               []chunkedFile
+	directories         []Inode
 	inodeCount          uint64
 	// deviceMutex guards image.Devices during Build.
 	deviceMutex sync.Mutex
@@ -116,24 +147,38 @@ type Layout struct {
 type chunkedFile struct {
 	path   string
 	offset int
+	nid    uint64
 	chunks []chunk.Hash
 }
 
 // NewLayout encodes a layer: children lists each directory's entries in name order, and the root is "".
-// All files belong to user and group 0, and directories have the current time.
-func NewLayout(children map[string][]manifest.Entry) *Layout {
-	l := &Layout{children: children, now: time.Now().UnixNano(), bodyBlock: 1 + mathrand.Uint32N(maxBodyBlock)}
-	entryCount := 0
-	for _, entries := range children {
-		entryCount += len(entries)
+// All files belong to user and group 0. An inode takes a block of the image file, or 1 KiB with isCompact.
+func NewLayout(children map[string][]manifest.Entry, isCompact bool) *Layout {
+	l := &Layout{children: children, now: time.Now().UnixNano(), spacing: inodeSpacing}
+	if isCompact {
+		l.spacing = compactInodeSpacing
 	}
-	l.files = make([]chunkedFile, 0, entryCount)
-	l.image.Body = make([]byte, rootNid*nidUnit, 2*BlockSize+160*(len(children)+entryCount))
-	l.addDirectory(manifest.Entry{Kind: manifest.Directory, Mode: 0o700}, rootNid)
-	l.alignBody(BlockSize)
-	l.children, l.image.EntryCount = nil, int(l.inodeCount)-1
+	for _, entries := range children {
+		l.image.EntryCount += len(entries)
+	}
+	holeSlots := (maxImageBytes-maxDataBytes-int64(l.image.EntryCount)*l.spacing)/inodeSpacing - 1
+	l.bodyBlock = uint32(1+mathrand.Int64N(max(holeSlots, 1))) * (inodeSpacing / BlockSize)
+	l.files, l.image.extents = make([]chunkedFile, 0, l.image.EntryCount), make([]extent, 1, len(children)+l.image.EntryCount+4)
+	l.image.body = make([]byte, rootNid*nidUnit, 2*BlockSize+160*(len(children)+l.image.EntryCount))
+	root := manifest.Entry{Kind: manifest.Directory, Mode: 0o700}
+	if isCompact {
+		empty := manifest.Entry{Path: "/", Kind: root.Kind, Mode: root.Mode} // No layer has that path.
+		l.addDirectory(root, []dirent{{name: EmptyDirectory}, {name: ContentDirectory}}, []manifest.Entry{empty, root}, rootNid)
+	} else {
+		l.addEntry(root, rootNid)
+	}
+	l.extendBody(int(-l.getEndAddress() & (BlockSize - 1)))
+	l.children = nil
 	return l
 }
+
+// IsCompact reports the argument of NewLayout.
+func (l *Layout) IsCompact() bool { return l.spacing == compactInodeSpacing }
 
 // Build completes the image, with up to workerCount concurrent calls of locate. It can be called only once.
 func (l *Layout) Build(locate Locator, workerCount int) (Image, error) {
@@ -165,7 +210,7 @@ func (l *Layout) writeChunkIndexes(files []chunkedFile, locate Locator) (err err
 				}
 				deviceIDs[segmentPath] = deviceID
 			}
-			chunkIndex := l.image.Body[file.offset+index*chunkIndexSize:]
+			chunkIndex := l.image.body[file.offset+index*chunkIndexSize:]
 			littleEndian.PutUint16(chunkIndex[2:], deviceID)
 			littleEndian.PutUint32(chunkIndex[4:], uint32(offset/BlockSize))
 		}
@@ -192,20 +237,21 @@ func (l *Layout) writeHeader() {
 	rootBlock := uint32(rootOffset / BlockSize)
 	bodyAddress := rootBlock + l.bodyBlock
 	for _, offset := range l.blockAddressOffsets {
-		littleEndian.PutUint32(l.image.Body[offset:], littleEndian.Uint32(l.image.Body[offset:])+bodyAddress)
+		littleEndian.PutUint32(l.image.body[offset:], littleEndian.Uint32(l.image.body[offset:])+bodyAddress)
 	}
-	l.image.Header, l.image.BodyOffset = append(make([]byte, rootOffset, rootOffset+BlockSize), l.image.Body[:BlockSize]...), int64(bodyAddress)*BlockSize
+	l.image.header, l.image.bodyOffset = make([]byte, rootOffset+BlockSize), int64(bodyAddress)*BlockSize
+	copy(l.image.header[rootOffset:], l.image.getExtentData(0))
 	features := uint32(featureChunkedFile)
 	if len(l.image.Devices) > 0 {
 		features |= featureDeviceTable
 	}
-	superblock := l.image.Header[superblockOffset:]
+	superblock := l.image.header[superblockOffset:]
 	littleEndian.PutUint32(superblock[0:], magicNumber)
 	superblock[12] = blockBits
 	littleEndian.PutUint16(superblock[14:], rootNid)
 	littleEndian.PutUint64(superblock[16:], l.inodeCount)
 	littleEndian.PutUint64(superblock[24:], uint64(l.now/1e9))
-	littleEndian.PutUint32(superblock[36:], bodyAddress+uint32(len(l.image.Body)/BlockSize))
+	littleEndian.PutUint32(superblock[36:], bodyAddress+uint32(l.getEndAddress()/BlockSize))
 	littleEndian.PutUint32(superblock[40:], rootBlock)
 	// An upper directory holds file handles of the image it was first mounted over.
 	// A fresh UUID makes overlayfs ignore them in a rebuilt image, whose inode numbers differ.
@@ -217,19 +263,21 @@ func (l *Layout) writeHeader() {
 
 func roundUp(value, unit int) int { return (value + unit - 1) / unit * unit }
 
-// getNid returns the number of the inode at offset in the body.
-func (l *Layout) getNid(offset int) uint64 {
-	return (uint64(l.bodyBlock)*BlockSize + uint64(offset)) / nidUnit
+// getEndAddress returns the address of the next byte of the body.
+func (l *Layout) getEndAddress() int64 {
+	last := l.image.extents[len(l.image.extents)-1]
+	return last.address + int64(len(l.image.body)-last.offset)
 }
 
 // extendBody appends length zero bytes and returns their offset.
 func (l *Layout) extendBody(length int) int {
-	l.image.Body = append(l.image.Body, make([]byte, length)...)
-	return len(l.image.Body) - length
+	l.image.body = append(l.image.body, make([]byte, length)...)
+	return len(l.image.body) - length
 }
 
-func (l *Layout) alignBody(unit int) {
-	l.extendBody(roundUp(len(l.image.Body), unit) - len(l.image.Body))
+// alignBody starts an extent at the next multiple of unit, which is a power of two.
+func (l *Layout) alignBody(unit int64) {
+	l.image.extents = append(l.image.extents, extent{len(l.image.body), (l.getEndAddress() + unit - 1) &^ (unit - 1)})
 }
 
 // inode is an extended inode. union is its block address, device number or chunk format.
@@ -242,15 +290,17 @@ type inode struct {
 	linkCount     uint32
 }
 
-// addInode appends an inode, with inlineSize bytes after it in the same block, and returns its offset.
-func (l *Layout) addInode(fields inode, inlineSize int) int {
-	l.alignBody(nidUnit)
-	if len(l.image.Body)%BlockSize+inodeSize+inlineSize > BlockSize {
-		l.alignBody(BlockSize)
+// addInode appends an inode, with inlineSize bytes after it in the same block, and returns its offset and number. The first is the root.
+func (l *Layout) addInode(fields inode, inlineSize int) (offset int, nid uint64) {
+	if nid = rootNid; l.inodeCount > 0 {
+		if l.alignBody(l.spacing); int(l.getEndAddress()%BlockSize)+inodeSize+inlineSize > BlockSize {
+			l.alignBody(BlockSize)
+		}
+		nid = (uint64(l.bodyBlock)*BlockSize + uint64(l.getEndAddress())) / nidUnit
 	}
-	offset := l.extendBody(inodeSize + inlineSize)
+	offset = l.extendBody(inodeSize + inlineSize)
 	l.inodeCount++
-	data, modified := l.image.Body[offset:], unix.NsecToTimespec(fields.modifiedNanos)
+	data, modified := l.image.body[offset:], unix.NsecToTimespec(fields.modifiedNanos)
 	seconds, nanos := modified.Unix()
 	littleEndian.PutUint16(data[0:], formatExtended|fields.layout)
 	littleEndian.PutUint16(data[4:], uint16(fields.mode))
@@ -260,33 +310,30 @@ func (l *Layout) addInode(fields inode, inlineSize int) int {
 	littleEndian.PutUint64(data[32:], uint64(seconds))
 	littleEndian.PutUint32(data[40:], uint32(nanos))
 	littleEndian.PutUint32(data[44:], max(fields.linkCount, 1))
-	return offset
+	return offset, nid
 }
 
-// addInodeWithData appends an inode and room for its data, and returns the offsets of both.
-func (l *Layout) addInodeWithData(fields inode) (inodeOffset, dataOffset int) {
+// addInodeWithData appends an inode and room for its data, and returns the inode's number and the data's offset.
+func (l *Layout) addInodeWithData(fields inode) (nid uint64, dataOffset int) {
 	// Half a block bounds the padding that keeps inline data within one block.
 	if fields.size <= BlockSize/2 {
 		fields.layout = layoutInline
-		inodeOffset = l.addInode(fields, int(fields.size)+1) // With a NUL, as below.
-		return inodeOffset, inodeOffset + inodeSize
+		inodeOffset, nid := l.addInode(fields, int(fields.size)+1) // With a NUL, as below.
+		return nid, inodeOffset + inodeSize
 	}
-	inodeOffset = l.addInode(fields, 0)
+	inodeOffset, nid := l.addInode(fields, 0)
 	l.alignBody(BlockSize)
-	// Lookup reads the last name of a block up to a NUL, even past the size, so nothing else may share the block.
-	dataOffset = l.extendBody(roundUp(int(fields.size), BlockSize))
-	littleEndian.PutUint32(l.image.Body[inodeOffset+16:], uint32(dataOffset/BlockSize))
+	littleEndian.PutUint32(l.image.body[inodeOffset+16:], uint32(l.getEndAddress()/BlockSize))
 	l.blockAddressOffsets = append(l.blockAddressOffsets, inodeOffset+16)
-	return inodeOffset, dataOffset
+	// Lookup reads the last name of a block up to a NUL, even past the size, so nothing else may share the block.
+	return nid, l.extendBody(roundUp(int(fields.size), BlockSize))
 }
 
-func (l *Layout) addDirectory(directory manifest.Entry, parentNid uint64) uint64 {
-	entries, prefixLength := l.children[directory.Path], len(manifest.GetPrefix(directory.Path))
+// addDirectory takes the names of entries in dirents.
+func (l *Layout) addDirectory(directory manifest.Entry, dirents []dirent, entries []manifest.Entry, parentNid uint64) uint64 {
 	fields := inode{layout: layoutPlain, mode: unix.S_IFDIR | directory.Mode, modifiedNanos: cmp.Or(directory.ModifiedNanos, l.now), linkCount: 2}
-	dirents := make([]dirent, len(entries), len(entries)+2)
 	for index, entry := range entries {
-		dirents[index] = dirent{name: entry.Path[prefixLength:], fileType: fileTypes[entry.Kind]}
-		if entry.Kind == manifest.Directory {
+		if dirents[index].fileType = fileTypes[entry.Kind]; entry.Kind == manifest.Directory {
 			fields.linkCount++
 		}
 	}
@@ -295,11 +342,8 @@ func (l *Layout) addDirectory(directory manifest.Entry, parentNid uint64) uint64
 		dirents = slices.Insert(dirents, index, dirent{name: name, fileType: fileTypes[manifest.Directory]})
 	}
 	fields.size = int64(encodeDirents(dirents, nil))
-	inodeOffset, dataOffset := l.addInodeWithData(fields)
-	nid := l.getNid(inodeOffset)
-	if directory.Path == "" {
-		nid = rootNid
-	}
+	nid, dataOffset := l.addInodeWithData(fields)
+	l.directories = append(l.directories, Inode{directory.Path, uint32(nid)})
 	for index := range dirents {
 		switch dirents[index].name {
 		case ".":
@@ -310,7 +354,7 @@ func (l *Layout) addDirectory(directory manifest.Entry, parentNid uint64) uint64
 			dirents[index].nid, entries = l.addEntry(entries[0], nid), entries[1:]
 		}
 	}
-	encodeDirents(dirents, l.image.Body[dataOffset:])
+	encodeDirents(dirents, l.image.body[dataOffset:])
 	return nid
 }
 
@@ -340,16 +384,22 @@ func encodeDirents(dirents []dirent, output []byte) (size int) {
 func (l *Layout) addEntry(entry manifest.Entry, parentNid uint64) uint64 {
 	switch entry.Kind {
 	case manifest.Directory:
-		return l.addDirectory(entry, parentNid)
+		entries, prefixLength := l.children[entry.Path], len(manifest.GetPrefix(entry.Path))
+		dirents := make([]dirent, len(entries), len(entries)+2)
+		for index, child := range entries {
+			dirents[index].name = child.Path[prefixLength:]
+		}
+		return l.addDirectory(entry, dirents, entries, parentNid)
 	case manifest.File:
 		return l.addFile(entry)
 	case manifest.Symlink:
-		inodeOffset, dataOffset := l.addInodeWithData(inode{mode: unix.S_IFLNK | 0o777, size: int64(len(entry.Target)), modifiedNanos: entry.ModifiedNanos})
-		copy(l.image.Body[dataOffset:], entry.Target)
-		l.files = append(l.files, chunkedFile{path: entry.Path, offset: inodeOffset + inodeSize})
-		return l.getNid(inodeOffset)
+		nid, dataOffset := l.addInodeWithData(inode{mode: unix.S_IFLNK | 0o777, size: int64(len(entry.Target)), modifiedNanos: entry.ModifiedNanos})
+		copy(l.image.body[dataOffset:], entry.Target)
+		l.files = append(l.files, chunkedFile{path: entry.Path, nid: nid})
+		return nid
 	default:
-		return l.getNid(l.addInode(inode{mode: unix.S_IFCHR}, 0))
+		_, nid := l.addInode(inode{mode: unix.S_IFCHR}, 0)
+		return nid
 	}
 }
 
@@ -358,7 +408,7 @@ func (l *Layout) addFile(entry manifest.Entry) uint64 {
 	if entry.Size > 0 {
 		fields.layout, fields.union = layoutChunks, chunkFormatIndexes|uint32(bits.TrailingZeros(chunk.MaxSize/BlockSize))
 	}
-	nid := l.getNid(l.addInode(fields, 0))
-	l.files = append(l.files, chunkedFile{path: entry.Path, offset: l.extendBody(len(entry.Chunks) * chunkIndexSize), chunks: entry.Chunks})
+	_, nid := l.addInode(fields, 0)
+	l.files = append(l.files, chunkedFile{path: entry.Path, offset: l.extendBody(len(entry.Chunks) * chunkIndexSize), nid: nid, chunks: entry.Chunks})
 	return nid
 }

@@ -21,6 +21,11 @@ import (
 // The conformance suite in package backends checks images against the kernel.
 // This test needs no privilege: it reads one with two independent implementations.
 func TestIndependentReadersAcceptAnImage(t *testing.T) {
+	t.Run("compact", func(t *testing.T) { checkImage(t, true, ContentDirectory+"/", 80_000) })
+	t.Run("spaced", func(t *testing.T) { checkImage(t, false, "", 8000) })
+}
+
+func checkImage(t *testing.T, isCompact bool, prefix string, fileCount int) {
 	content := append(bytes.Repeat([]byte{1}, chunk.MaxSize), bytes.Repeat([]byte{2}, 5000)...)
 	hashes := chunk.Split(content)
 	directory := t.TempDir()
@@ -36,12 +41,12 @@ func TestIndependentReadersAcceptAnImage(t *testing.T) {
 		{Path: "link", Kind: manifest.Symlink, Target: strings.Repeat("t", 3000)},
 		{Path: "whiteout"},
 	}}
-	for index := range 80_000 {
+	for index := range fileCount {
 		children["flat"] = append(children["flat"], manifest.Entry{Path: fmt.Sprintf("flat/%05d%s", index, strings.Repeat("n", index%31)), Kind: manifest.File})
 	}
-	image, err := NewLayout(children).Build(func(hash chunk.Hash) (string, int64, bool) { return segments[hash], BlockSize, true }, 4)
+	image, err := NewLayout(children, isCompact).Build(func(hash chunk.Hash) (string, int64, bool) { return segments[hash], BlockSize, true }, 4)
 	require.NoError(t, err)
-	require.Equal(t, 80_004, image.EntryCount)
+	require.Equal(t, fileCount+4, image.EntryCount)
 	file, err := os.Create(filepath.Join(directory, "image"))
 	require.NoError(t, err)
 	defer file.Close()
@@ -49,19 +54,19 @@ func TestIndependentReadersAcceptAnImage(t *testing.T) {
 
 	root, err := reference.Open(file, reference.WithExtraDevices(bytes.NewReader(first), bytes.NewReader(second)))
 	require.NoError(t, err)
-	actual, err := fs.ReadFile(root, "-sorts-before-dot")
+	actual, err := fs.ReadFile(root, prefix+"-sorts-before-dot")
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(content, actual))
-	info, err := fs.Stat(root, "-sorts-before-dot")
+	info, err := fs.Stat(root, prefix+"-sorts-before-dot")
 	require.NoError(t, err)
 	require.Equal(t, fs.FileMode(0o640), info.Mode().Perm())
 	require.EqualValues(t, 1234567890123456789, info.ModTime().UnixNano())
-	target, err := fs.ReadLink(root, "link")
+	target, err := fs.ReadLink(root, prefix+"link")
 	require.NoError(t, err)
 	require.Len(t, target, 3000)
-	entries, err := fs.ReadDir(root, "flat")
+	entries, err := fs.ReadDir(root, prefix+"flat")
 	require.NoError(t, err)
-	require.Len(t, entries, 80_000)
+	require.Len(t, entries, fileCount)
 
 	if checker, err := exec.LookPath("fsck.erofs"); err == nil {
 		output, err := exec.Command(checker, "--device="+image.Devices[0], "--device="+image.Devices[1], "--extract", file.Name()).CombinedOutput()
@@ -72,7 +77,7 @@ func TestIndependentReadersAcceptAnImage(t *testing.T) {
 func TestChunkWithoutAlignedPositionIsRefused(t *testing.T) {
 	children := map[string][]manifest.Entry{"": {{Path: "file", Kind: manifest.File, Size: 1, Chunks: make([]chunk.Hash, 1)}}}
 	for offset, isFound := range map[int64]bool{0: false, 512: true, BlockSize << 32: true} {
-		_, err := NewLayout(children).Build(func(chunk.Hash) (string, int64, bool) { return "segment", offset, isFound }, 1)
+		_, err := NewLayout(children, false).Build(func(chunk.Hash) (string, int64, bool) { return "segment", offset, isFound }, 1)
 		require.ErrorContains(t, err, `"file" has no aligned position`)
 	}
 }

@@ -1,6 +1,6 @@
 package erofs
 
-// An Inode is a file or symbolic link of an image. Number is what stat reports.
+// An Inode is an entry of an image. Number is what stat reports.
 type Inode struct {
 	Path   string
 	Number uint32
@@ -10,7 +10,10 @@ type Inode struct {
 func (l *Layout) ListInodes() []Inode {
 	inodes := make([]Inode, len(l.files))
 	for index, file := range l.files {
-		inodes[index] = Inode{file.path, uint32(l.getNid(file.offset - inodeSize))}
+		inodes[index] = Inode{file.path, uint32(file.nid)}
 	}
 	return inodes
 }
+
+// ListDirectoryInodes returns the directories of the image.
+func (l *Layout) ListDirectoryInodes() []Inode { return l.directories }

@@ -27,9 +27,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/snapshot/pool"
 	"github.com/quillfern/snapws/internal/executor/snapshot/statedir"
-	"github.com/quillfern/snapws/internal/executor/snapshot/volume"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/internal/platform/mountapi"
 )
 
@@ -56,7 +57,9 @@ type record struct {
 	IsTargetCreated bool     `json:"target_created,omitempty"`
 	// Covered is the mount point, unless IsTargetCreated.
 	Covered snapshot.CoveredDirectory `json:"covered,omitzero"`
-	snapshot.RestartRecord
+	// Device is that of the last overlay.
+	Device bootDevice `json:"device,omitzero"`
+	snapshot.AttachmentRecord
 }
 
 // Options selects variants of the backend.
@@ -64,6 +67,7 @@ type Options struct {
 	// ForceLoopDevices takes the path of kernels before 6.15 on any kernel. It gains nothing, so it is
 	// off; turn it on to test that path. journal/lower-layer.md has its cost.
 	ForceLoopDevices bool
+	Pool             pool.Options
 }
 
 // background runs the work that would otherwise delay a request.
@@ -93,8 +97,10 @@ type Backend struct {
 	// safeMounts is mountsPath on a nodev mount, so that a capture cannot be made to open a device.
 	safeMounts int
 	layers     *layerCache
-	volumes    *volume.Pool
+	padding    padding
+	pool       *pool.Pool
 	background background
+	reaper     *reaper
 	flushers   snapshot.FlushGroup
 	// inherited has the overlays that were mounted at Open.
 	inherited map[id.Mount]kernelMount
@@ -122,10 +128,12 @@ func Open(directory string, options Options) (*Backend, error) {
 		return nil, err
 	}
 	b := &Backend{state: state, bootID: bootID, mountsPath: filepath.Dir(state.GetPath(id.Mount{})), safeMounts: -1, closing: make(chan struct{})}
+	b.reaper = startReaper(b.mountsPath)
 	b.background.closes.SetLimit(256)
-	b.background.syncs.SetLimit(128) // An unmount takes two slots, and one thread.
+	b.background.syncs.SetLimit(128) // A frozen overlay takes two slots, and one thread.
 	b.background.merges.SetLimit(2)
-	b.layers = newLayerCache(&layerFactory{directory: directory, usesLoopDevices: options.ForceLoopDevices, background: &b.background})
+	usesLoopDevices := options.ForceLoopDevices || failpoint.Override("overlay.loop-devices", 0) == 1
+	b.layers = newLayerCache(&layerFactory{directory: directory, usesLoopDevices: usesLoopDevices, background: &b.background})
 	b.namespaces, _ = simplelru.NewLRU(maxOwnerCount, func(_ owner, namespace *os.File) { namespace.Close() }) // The size is positive.
 	if err = b.openSafeMounts(); err == nil {
 		if err = b.probe(); err != nil && !b.layers.usesLoopDevices {
@@ -137,10 +145,15 @@ func Open(directory string, options Options) (*Backend, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%w: %w", ErrUnsupported, err), b.Close())
 	}
-	if b.volumes, err = volume.Open(filepath.Join(directory, "volumes")); err == nil {
-		err = b.removeEndedMounts()
+	switchErr := checkLoopSwitch(directory)
+	if b.layers.switchesVirtualFiles = switchErr == nil && failpoint.Override("overlay.switches-files", 1) == 1; switchErr != nil {
+		slog.Info("loop devices cannot switch their files", "cause", switchErr)
 	}
-	if err != nil {
+	replacedPins, err := b.removeEndedMounts()
+	if err == nil {
+		err = b.openPool(directory, options.Pool)
+	}
+	if closeTogether(replacedPins); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
 	b.evictor.Go(func() {
@@ -170,21 +183,23 @@ func (b *Backend) getSource(mountID id.Mount) string {
 }
 
 // removeEndedMounts removes the mounts that were never published or were replaced, and detaches what remains of ended ones.
-func (b *Backend) removeEndedMounts() error {
+// The caller closes replacedPins once the pool is open: a replaced overlay can be the last to keep it mounted, and its end would count as a reboot.
+func (b *Backend) removeEndedMounts() (replacedPins []int, _ error) {
 	table, err := mountinfo.GetMounts(nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, entry := range table {
 		if strings.HasPrefix(entry.Mountpoint, b.mountsPath+"/") {
 			_ = unix.Unmount(entry.Mountpoint, unix.MNT_DETACH) // A layer that remains only occupies the trash.
 		}
 	}
+	isReplaced := map[id.Mount]bool{}
 	for _, mountID := range b.state.InheritedIDs {
 		if stored, readErr := b.readRecord(mountID); readErr == nil && stored.IsPending {
 			err = errors.Join(err, b.state.Remove(mountID))
 		} else if readErr == nil && !stored.Replaces.IsZero() {
-			err = errors.Join(err, b.state.Remove(stored.Replaces))
+			isReplaced[stored.Replaces], err = true, errors.Join(err, b.state.Remove(stored.Replaces))
 		}
 	}
 	b.inherited = map[id.Mount]kernelMount{}
@@ -194,11 +209,25 @@ func (b *Backend) removeEndedMounts() error {
 			b.inherited[mountID] = kernelMount{entry.Mountpoint, unix.Mkdev(uint32(entry.Major), uint32(entry.Minor))}
 			// A source that was cut may be another executor's.
 			if !b.hasState(mountID) && (len(b.mountsPath) <= 220 || slices.Contains(b.state.InheritedIDs, mountID)) {
+				if isReplaced[mountID] {
+					replacedPins = appendPin(replacedPins, b.inherited[mountID])
+				}
 				detachDevice(entry.Mountpoint, b.inherited[mountID].device)
 			}
 		}
 	}
-	return err
+	return replacedPins, err
+}
+
+// appendPin appends a detached clone of attached, unless that has left its path.
+func appendPin(pins []int, attached kernelMount) []int {
+	if root, ok := openDevice(attached.path, attached.device); ok {
+		defer unix.Close(root)
+		if pin, err := cloneMount(root); err == nil {
+			return append(pins, pin)
+		}
+	}
+	return pins
 }
 
 func (b *Backend) hasState(mountID id.Mount) bool {
@@ -244,7 +273,7 @@ func (b *Backend) createDirectory(spec snapshot.Spec, stored record) (int, error
 	if err != nil {
 		return -1, &os.PathError{Op: "open", Path: path, Err: err}
 	}
-	if err = writeRecord(directory, stored); err == nil && !needsVolume(spec) {
+	if err = writeRecord(directory, stored); err == nil && !hasUpperLayer(spec) {
 		err = createUpper(directory, spec)
 	}
 	if err != nil {
@@ -274,7 +303,7 @@ func (b *Backend) Mount(ctx context.Context, spec snapshot.Spec) (snapshot.Mount
 }
 
 // Recover implements snapshot.Backend.
-func (b *Backend) Recover(ctx context.Context, spec snapshot.Spec) (snapshot.Mount, error) {
+func (b *Backend) Recover(_ context.Context, spec snapshot.Spec) (snapshot.Mount, error) {
 	if !b.hasState(spec.ID) {
 		return nil, statedir.NewUnknownMountError(spec.ID)
 	}
@@ -283,9 +312,9 @@ func (b *Backend) Recover(ctx context.Context, spec snapshot.Spec) (snapshot.Mou
 		return nil, statedir.NewRecoveryError(spec.Target, err)
 	}
 	m := b.newMount(spec, target)
-	if err := m.resume(ctx, spec); err != nil {
-		if m.close(); m.volume != nil {
-			m.volume.Close()
+	if err := m.resume(spec); err != nil {
+		if m.close(); m.store != nil {
+			m.store.Close()
 		}
 		return nil, statedir.NewRecoveryError(spec.Target, err)
 	}
@@ -300,7 +329,7 @@ func (b *Backend) RemoveUnrecovered(keep func(id.Mount) bool) error {
 			continue
 		}
 		inherited, isMounted := b.inherited[mountID]
-		if b.mayHaveChanges(mountID) || isMounted && checkUnused(inherited.path, inherited.device, -1) != nil {
+		if b.mayHaveChanges(mountID) || isMounted && scanForUsers(inherited.path, inherited.device, -1) != nil {
 			slog.Warn("keeping an unknown mount, which is in use or holds changes", "mount", mountID, "path", inherited.path, "upper", b.getUpperPath(mountID))
 		} else {
 			errs = append(errs, b.Discard(mountID, inherited.path))
@@ -323,7 +352,13 @@ func (b *Backend) Discard(mountID id.Mount, path string) error {
 		stored, _ := b.readRecord(mountID)
 		stored.releaseMountPoint(target)
 	}
-	return b.state.Remove(mountID)
+	if err := b.state.Remove(mountID); err != nil {
+		return err
+	}
+	if layer := b.pool.EndLayer(mountID.String()); layer != nil {
+		b.reaper.addStore(layer)
+	}
+	return nil
 }
 
 // RetireSegment implements snapshot.Backend.
@@ -337,12 +372,16 @@ func (b *Backend) Close() error {
 	err := b.background.merges.Wait()
 	b.layers.evict(time.Now().Add(2 * idleTimeout))
 	b.namespaces.Purge()
+	for _, mount := range b.padding.mounts {
+		b.background.closeMount(mount)
+	}
 	if b.safeMounts >= 0 {
 		b.background.closeMount(b.safeMounts)
 	}
+	b.reaper.close()
 	err = errors.Join(err, b.background.syncs.Wait(), b.background.closes.Wait())
-	if b.volumes != nil {
-		b.volumes.Close()
+	if b.pool != nil {
+		b.pool.Close()
 	}
 	b.state.Close()
 	return err

@@ -10,13 +10,10 @@ import (
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 )
 
-// HasChangeBetween reports whether a path was last changed after start and before end.
+// HasChangeBetween implements snapshot.Mount.
 func (m *mount) HasChangeBetween(start, end time.Time) (hasChange bool, _ error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if hasMark, err := m.scanner.HasTornMarkBetween(start.UnixNano(), end.UnixNano()); hasMark || err != nil {
-		return hasMark, err
-	}
 	upper, err := os.OpenRoot(snapshot.GetDescriptorPath(m.upper))
 	if err != nil {
 		return false, err

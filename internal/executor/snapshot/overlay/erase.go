@@ -1,8 +1,14 @@
 package overlay
 
-import "github.com/quillfern/snapws/internal/format/id"
+import (
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/id"
+)
 
-// DropLayers frees the cached images of a workspace, which have the names and link targets of its earlier generations.
+// ListKeptDirectories implements snapshot.Backend. An unmount keeps no file.
+func (*Backend) ListKeptDirectories() ([]snapshot.KeptDirectory, error) { return nil, nil }
+
+// DropLayers implements snapshot.Backend.
 func (b *Backend) DropLayers(workspaceID id.Workspace) {
 	c := b.layers
 	c.mutex.Lock()
@@ -10,8 +16,15 @@ func (b *Backend) DropLayers(workspaceID id.Workspace) {
 	c.mutex.Unlock()
 	if isCached {
 		w.mutex.Lock()
-		defer w.mutex.Unlock()
 		c.dropIndexLayers(w, w.listIndexOwners()...)
 		c.replaceLayers(w, 0, len(w.stack))
+		w.mutex.Unlock()
+	}
+	c.dropCount.Add(1)
+	for _, w := range c.forks.listWorkspaces() {
+		if w.mutex.Lock(); w.rootID == workspaceID {
+			c.replaceLayers(w, 0, len(w.stack))
+		}
+		w.mutex.Unlock()
 	}
 }

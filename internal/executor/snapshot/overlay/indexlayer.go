@@ -135,7 +135,7 @@ func (f *layerFactory) updateIndexImage(top *indexLayer, tree manifest.Tree) err
 	for path := range entries {
 		directories = append(directories, tree.Get(path))
 	}
-	created, err := f.createLayer(erofs.NewLayout(entries), manifest.Digest{}, top.content)
+	created, err := f.createLayer(erofs.NewLayout(entries, false), manifest.Digest{}, top.content)
 	if err != nil {
 		return err
 	}

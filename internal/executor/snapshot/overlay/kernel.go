@@ -16,17 +16,28 @@ func cloneMount(descriptor int) (int, error) {
 	return clone, os.NewSyscallError("open_tree", err)
 }
 
-// reconfigure sets the flag "ro" or "rw" on a mount's superblock, and so on all of its mounts in all namespaces.
-func reconfigure(mount int, flag string) error {
+// reconfigure remounts a mount's superblock. The flag "ro" or "rw" applies to all of its mounts in all namespaces.
+func reconfigure(mount int, flags ...string) error {
 	context, err := unix.Fspick(mount, "", unix.FSPICK_CLOEXEC|unix.FSPICK_EMPTY_PATH)
 	if err != nil {
 		return os.NewSyscallError("fspick", err)
 	}
 	defer unix.Close(context)
-	if err = unix.FsconfigSetFlag(context, flag); err == nil {
-		err = unix.FsconfigReconfigure(context)
+	for _, flag := range flags {
+		if err := unix.FsconfigSetFlag(context, flag); err != nil {
+			return os.NewSyscallError("set the flag "+flag, err)
+		}
 	}
-	return os.NewSyscallError("remount "+flag, err)
+	return os.NewSyscallError("remount", unix.FsconfigReconfigure(context))
+}
+
+// setReadOnly changes one mount, and not its superblock.
+func setReadOnly(mount int, isReadOnly bool) error {
+	attributes := unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY}
+	if isReadOnly {
+		attributes = unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}
+	}
+	return os.NewSyscallError("mount_setattr", unix.MountSetattr(mount, "", unix.AT_EMPTY_PATH, &attributes))
 }
 
 // owner is the user and group of a mount's files.

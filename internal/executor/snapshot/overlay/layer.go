@@ -3,7 +3,9 @@ package overlay
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,11 +35,17 @@ type layer struct {
 	// the tree itself would keep it in memory after the cache has unloaded it.
 	digest     manifest.Digest
 	entryCount int
+	isCompact  bool
 	table      *inodeTable
 	segments   []string
-	// deviceServer shows those of the segments that were incomplete. It is zero if none was.
+	// deviceMutex guards deviceServer and switchingDevices: the stacks of a root and its forks share layers.
+	deviceMutex sync.Mutex
+	// deviceServer shows those of the segments that were incomplete. It is zero if none was, or all of their devices have switched.
 	deviceServer id.Segment
-	mount        int
+	// switchingDevices names the loop devices over their virtual files.
+	switchingDevices []string
+	pages            pageDropper
+	mount            int
 	// image is the unlinked file. hasLostWrites says that the kernel has failed to write it.
 	image         *os.File
 	hasLostWrites atomic.Bool
@@ -55,12 +63,19 @@ func acquire(layers []*layer) []*layer {
 }
 
 // isUsableFor reports whether every segment that the layer reads stays intact for as long as base is open.
-// A mount that begins complete does not depend on a device server.
-func (l *layer) isUsableFor(base snapshot.Base) bool {
+// A mount that begins complete does not depend on a device server. awaitsSwitch accepts a layer that will leave its server.
+func (l *layer) isUsableFor(base snapshot.Base, awaitsSwitch bool) bool {
 	if durable.HasWritebackFailed(l.image) {
 		l.hasLostWrites.Store(true)
 	}
-	if l.hasLostWrites.Load() || !l.deviceServer.IsZero() && l.deviceServer != base.GetDeviceServer() {
+	l.deviceMutex.Lock()
+	if len(l.switchingDevices) > 0 && l.deviceServer != base.GetDeviceServer() && !slices.ContainsFunc(l.switchingDevices, hasVirtualFile) {
+		l.deviceServer, l.switchingDevices = id.Segment{}, nil
+	}
+	needsOtherServer := !l.deviceServer.IsZero() && l.deviceServer != base.GetDeviceServer()
+	willSwitch := awaitsSwitch && len(l.switchingDevices) > 0
+	l.deviceMutex.Unlock()
+	if l.hasLostWrites.Load() || needsOtherServer && !willSwitch {
 		return false
 	}
 	return !slices.ContainsFunc(l.segments, func(segment string) bool { return !base.HasSegmentFile(segment) })
@@ -72,7 +87,9 @@ type layerFactory struct {
 	// usesLoopDevices is set where the kernel cannot mount an image from a file of this file
 	// system (before 6.12, or on tmpfs), cannot stack an overlay on a detached mount (before 6.15), or fails checkShortRead.
 	usesLoopDevices bool
-	background      *background
+	// switchesVirtualFiles is that of snapshot.Traits. Each virtual file then gets a loop device, and without usesLoopDevices a wrapper.
+	switchesVirtualFiles bool
+	background           *background
 }
 
 // createLayer returns a layer with one reference. layout turns the layers below into the tree that has digest.
@@ -85,56 +102,75 @@ func (f *layerFactory) createLayer(layout *erofs.Layout, digest manifest.Digest,
 	if err != nil {
 		return nil, err
 	}
-	var files []*os.File
-	defer func() {
-		for _, file := range files {
-			file.Close()
-		}
-	}()
-	// addSource returns the name under which the kernel reads file. Mount options are limited to 255 bytes.
-	addSource := func(file *os.File, offset uint64, isVirtual bool) (_ string, err error) {
-		if files = append(files, file); !f.usesLoopDevices {
-			return snapshot.GetDescriptorPath(int(file.Fd())), nil
-		}
-		if file, err = attachLoopDevice(file, offset, isVirtual); err != nil {
-			return "", err
-		}
-		files = append(files, file)
-		return file.Name(), nil
-	}
 	imageFile, err := f.writeImage(image)
 	if err != nil {
 		return nil, err
 	}
-	imagePath, err := addSource(imageFile, 0, false)
-	if err != nil {
-		return nil, err
-	}
-	options := []string{"ro", "source=" + imagePath}
-	l := &layer{digest: digest, entryCount: image.EntryCount, table: newInodeTable(layout)}
-	for _, device := range image.Devices {
-		segment, offset := parseDevice(device)
-		file, isVirtual, err := source.OpenSegment(segment)
-		if isVirtual {
-			l.deviceServer = source.GetDeviceServer()
-		}
-		if err == nil {
-			device, err = addSource(file, offset, isVirtual)
-		}
-		if err != nil {
-			return nil, err
-		}
-		l.segments, options = append(l.segments, segment), append(options, "device="+device)
+	l := &layer{digest: digest, entryCount: image.EntryCount, isCompact: layout.IsCompact(), table: newInodeTable(layout), image: imageFile}
+	if err := f.mountImage(l, image.Devices, source); err != nil {
+		l.pages.close()
+		return nil, errors.Join(err, imageFile.Close())
 	}
 	l.referenceCount.Store(1)
-	if f.usesLoopDevices {
-		l.loopDevice = imagePath
-	}
-	if l.mount, err = mountapi.CreateMount("erofs", options, mountapi.SafeAttributes); err != nil {
-		return nil, err
-	}
-	l.image, files = imageFile, files[1:]
+	l.pages.start()
 	return l, nil
+}
+
+// mountImage sets the fields of l that describe its mount and its devices.
+func (f *layerFactory) mountImage(l *layer, deviceNames []string, source snapshot.Segments) (err error) {
+	var opened, virtualDevices []*os.File
+	defer func() { closeFiles(opened) }()
+	// files has what the kernel reads: the image, and then its devices. virtualIndexes are the positions of virtualDevices in it.
+	files, virtualIndexes := []*os.File{l.image}, []int{}
+	if f.usesLoopDevices {
+		if files[0], err = attachLoopDevice(l.image, 0, false); err != nil {
+			return err
+		}
+		opened, l.loopDevice = append(opened, files[0]), files[0].Name()
+	}
+	for _, deviceName := range deviceNames {
+		segment, offset := parseDevice(deviceName)
+		file, isVirtual, err := source.OpenSegment(segment)
+		if err != nil {
+			return err
+		}
+		if opened = append(opened, file); isVirtual {
+			l.deviceServer = source.GetDeviceServer()
+		} else {
+			l.pages.addFile(file)
+		}
+		if f.usesLoopDevices || isVirtual && f.switchesVirtualFiles {
+			if file, err = attachLoopDevice(file, offset, isVirtual); err != nil {
+				return err
+			}
+			if opened = append(opened, file); isVirtual {
+				virtualDevices, virtualIndexes = append(virtualDevices, file), append(virtualIndexes, len(files))
+				l.switchingDevices = append(l.switchingDevices, filepath.Base(file.Name()))
+			}
+		}
+		files, l.segments = append(files, file), append(l.segments, segment)
+	}
+	if len(virtualDevices) > 0 && !f.usesLoopDevices {
+		wrappers, restoreReadahead, err := f.openWrappers(virtualDevices)
+		if err != nil {
+			return err
+		}
+		defer restoreReadahead()
+		for index, wrapper := range wrappers {
+			files[virtualIndexes[index]], opened = wrapper, append(opened, wrapper)
+			l.pages.addFile(wrapper)
+		}
+	}
+	options, key := []string{"ro"}, "source="
+	for _, file := range files {
+		name := snapshot.GetDescriptorPath(int(file.Fd())) // Mount options are limited to 255 bytes.
+		if f.usesLoopDevices {
+			name = file.Name()
+		}
+		options, key = append(options, key+name), "device="
+	}
+	l.mount, err = mountapi.CreateMount("erofs", options, mountapi.SafeAttributes)
+	return err
 }
 
 func (f *layerFactory) writeImage(image erofs.Image) (*os.File, error) {
@@ -160,6 +196,7 @@ func (f *layerFactory) openMount(l *layer) (int, error) {
 func (f *layerFactory) release(layers ...*layer) {
 	for _, l := range layers {
 		if l.referenceCount.Add(-1) == 0 {
+			l.pages.close()
 			l.image.Close() // The mount still refers to the file, so this frees nothing.
 			f.background.closeMount(l.mount)
 		}

@@ -1,9 +1,12 @@
 package overlay
 
 import (
+	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -15,10 +18,10 @@ import (
 )
 
 const (
-	maxCachedWorkspaces = 1024
-	// maxCachedEntries bounds the disk space of the images, which take about 140 bytes for each entry.
-	maxCachedEntries = 2_000_000
-	idleTimeout      = 10 * time.Minute
+	maxCachedWorkspaces, maxCachedForks = 1024, 256
+	// maxCachedBytes bounds the disk space of the base images.
+	maxCachedBytes = 2 << 30
+	idleTimeout    = 10 * time.Minute
 
 	// maxLayerCount keeps the lowerdir option within 255 bytes, with an index layer. It is reached only while merges lag.
 	maxLayerCount = 9
@@ -38,23 +41,33 @@ const (
 // A mount adds only its difference from the top, so its cost does not depend on the
 // size of the workspace or the age of the base. As in a log-structured merge tree, layers
 // of similar size are merged in the background, which keeps the depth logarithmic.
+//
+// Forks share their root's stack for their first mount. Each then continues a copy of it, so that forks
+// which diverge neither replace each other's deltas nor wait for each other's builds.
 type layerCache struct {
 	*layerFactory
+	maxCount int
+	// forks has those copies, by fork. It is nil in that cache itself.
+	forks *layerCache
+	// dropCount counts the calls of DropLayers, after which no earlier stack may be copied.
+	dropCount atomic.Int64
 
 	mutex      sync.Mutex
 	workspaces *simplelru.LRU[id.Workspace, *workspaceLayers]
 }
 
 type workspaceLayers struct {
-	// lastUse and entryCount are guarded by the cache's mutex.
+	// lastUse and imageBytes, an estimate, are guarded by the cache's mutex.
 	lastUse    time.Time
-	entryCount int
+	imageBytes int64
 
 	// mutex guards the remaining fields. It is held during a build, so that concurrent mounts share the result.
 	mutex sync.Mutex
 	// preparedLayout is that of a base for the tree with preparedDigest, or nil. The next build takes it.
 	preparedLayout *erofs.Layout
 	preparedDigest manifest.Digest
+	// rootID is set in the stack of a fork.
+	rootID id.Workspace
 	// stack starts with the base.
 	stack       []*layer
 	indexLayers map[owner]*indexLayer
@@ -63,34 +76,66 @@ type workspaceLayers struct {
 }
 
 func newLayerCache(factory *layerFactory) *layerCache {
-	workspaces, _ := simplelru.NewLRU[id.Workspace, *workspaceLayers](maxCachedWorkspaces+1, nil) // The size is positive.
-	return &layerCache{layerFactory: factory, workspaces: workspaces}
+	newCache := func(maxCount int, forks *layerCache) *layerCache {
+		workspaces, _ := simplelru.NewLRU[id.Workspace, *workspaceLayers](math.MaxInt, nil) // The size is positive. evict applies the bound.
+		return &layerCache{layerFactory: factory, maxCount: maxCount, forks: forks, workspaces: workspaces}
+	}
+	return newCache(maxCachedWorkspaces, newCache(maxCachedForks, nil))
 }
 
-// PrepareTree implements snapshot.TreePreparer.
+// PrepareTree implements snapshot.Backend.
 func (b *Backend) PrepareTree(workspaceID id.Workspace, tree manifest.Tree) {
 	w := b.layers.lockWorkspace(workspaceID, tree.Len())
 	defer w.mutex.Unlock()
 	if len(w.stack) == 0 && (w.preparedLayout == nil || w.preparedDigest != tree.Digest()) {
-		entries, _ := snapshot.NewLayer(manifest.Tree{}, tree)
-		w.preparedLayout, w.preparedDigest = erofs.NewLayout(entries), tree.Digest()
+		entries, entryCount := snapshot.NewLayer(manifest.Tree{}, tree)
+		w.preparedLayout, w.preparedDigest = b.layers.newLayout(entries, entryCount, true), tree.Digest()
 	}
 }
 
-// Prepare implements snapshot.Backend.
+// Prepare implements snapshot.Backend. At the end of a download it keeps the layers whose devices are about to switch, with their page cache.
 func (b *Backend) Prepare(base snapshot.Base) {
-	layers, _ := b.layers.acquireLayers(base) // The next mount reports a failure.
+	layers, _ := b.layers.acquireLayers(base, base.GetDeviceServer().IsZero()) // The next mount reports a failure.
 	b.layers.prepareIndexLayers(layers, base)
 	b.layers.release(layers...)
 }
 
-// acquireLayers returns the layers that show base, lowest first. The caller releases them.
-func (c *layerCache) acquireLayers(base snapshot.Base) ([]*layer, error) {
-	tree := base.Tree()
-	w := c.lockWorkspace(base.WorkspaceID(), tree.Len())
+// acquireLayers returns the layers that show base, lowest first. The caller releases them, and may not mount them with awaitsSwitch.
+func (c *layerCache) acquireLayers(base snapshot.Base, awaitsSwitch bool) ([]*layer, error) {
+	if base.ForkID().IsZero() {
+		return c.acquireRootLayers(base, awaitsSwitch)
+	}
+	w := c.forks.lockWorkspace(base.ForkID(), 0)
+	layers, err := c.forks.extendStack(w, base, awaitsSwitch)
+	if w.mutex.Unlock(); !errors.Is(err, errNeedsBase) {
+		return layers, err
+	}
+	dropCount := c.dropCount.Load()
+	if layers, err = c.acquireRootLayers(base, awaitsSwitch); err != nil {
+		return nil, err
+	}
+	w = c.forks.lockWorkspace(base.ForkID(), 0)
 	defer w.mutex.Unlock()
+	if w.rootID = base.WorkspaceID(); c.dropCount.Load() == dropCount {
+		c.replaceLayers(w, 0, len(w.stack), acquire(layers)...)
+	}
+	return layers, nil
+}
+
+func (c *layerCache) acquireRootLayers(base snapshot.Base, awaitsSwitch bool) ([]*layer, error) {
+	w := c.lockWorkspace(base.WorkspaceID(), base.Tree().Len())
+	defer w.mutex.Unlock()
+	return c.extendStack(w, base, awaitsSwitch)
+}
+
+// errNeedsBase reports that a fork's stack cannot show a tree without a new base image, which belongs in its root's.
+var errNeedsBase = errors.New("the stack needs a new base image")
+
+// extendStack is acquireLayers for one stack, whose mutex the caller holds.
+func (c *layerCache) extendStack(w *workspaceLayers, base snapshot.Base, awaitsSwitch bool) ([]*layer, error) {
+	tree, isFork := base.Tree(), c.forks == nil
 	depth := 0
-	for depth < len(w.stack) && w.stack[depth].isUsableFor(base) {
+	for depth < len(w.stack) && w.stack[depth].isUsableFor(base, awaitsSwitch) {
 		if depth++; w.stack[depth-1].digest == tree.Digest() {
 			return acquire(w.stack[:depth]), nil
 		}
@@ -101,14 +146,20 @@ func (c *layerCache) acquireLayers(base snapshot.Base) ([]*layer, error) {
 			depth, below = depth-1, lower
 		}
 	}
+	if isFork && depth == 0 {
+		return nil, errNeedsBase
+	}
 	layout := w.preparedLayout
 	if w.preparedLayout = nil; layout == nil || depth > 0 || w.preparedDigest != tree.Digest() {
 		entries, entryCount := snapshot.NewLayer(below, tree)
 		if depth > 0 && entryCount > tree.Len()/2+64 { // The stack holds too little of this generation.
+			if isFork {
+				return nil, errNeedsBase
+			}
 			depth = 0
-			entries, _ = snapshot.NewLayer(manifest.Tree{}, tree)
+			entries, entryCount = snapshot.NewLayer(manifest.Tree{}, tree)
 		}
-		layout = erofs.NewLayout(entries)
+		layout = c.newLayout(entries, entryCount, depth == 0)
 	}
 	top, err := c.createLayer(layout, tree.Digest(), base)
 	if err != nil {
@@ -116,7 +167,11 @@ func (c *layerCache) acquireLayers(base snapshot.Base) ([]*layer, error) {
 	}
 	imageEntriesTotal.WithLabelValues("mount").Add(float64(top.entryCount))
 	c.replaceLayers(w, depth, len(w.stack), top)
-	if start := findMergeStart(w.stack); len(w.stack)-start >= minMergeCount && !w.isMerging {
+	start := findMergeStart(w.stack)
+	if isFork {
+		start = max(start, 1)
+	}
+	if len(w.stack)-start >= minMergeCount && !w.isMerging {
 		layers := slices.Clone(w.stack)
 		w.isMerging = c.background.merges.TryGo(func() error {
 			c.merge(w, layers, start, base)
@@ -152,8 +207,8 @@ func findMergeStart(stack []*layer) int {
 // were added meanwhile stay valid, because they depend only on the content below them.
 func (c *layerCache) merge(w *workspaceLayers, layers []*layer, start int, base snapshot.Base) {
 	start, below := findTopTree(layers[:start], base)
-	entries, _ := snapshot.NewLayer(below, base.Tree())
-	merged, err := c.createLayer(erofs.NewLayout(entries), base.Tree().Digest(), base)
+	entries, entryCount := snapshot.NewLayer(below, base.Tree())
+	merged, err := c.createLayer(c.newLayout(entries, entryCount, start == 0), base.Tree().Digest(), base)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isMerging = false
@@ -185,7 +240,9 @@ func (c *layerCache) lockWorkspace(workspaceID id.Workspace, entryCount int) *wo
 			w = &workspaceLayers{indexLayers: map[owner]*indexLayer{}}
 			c.workspaces.Add(workspaceID, w)
 		}
-		w.lastUse, w.entryCount = time.Now(), entryCount
+		if w.lastUse, w.imageBytes = time.Now(), int64(entryCount)*erofs.BlockSize; c.isCompact(entryCount) {
+			w.imageBytes /= 4
+		}
 		c.mutex.Unlock()
 		if !ok {
 			c.evict(time.Now())
@@ -199,19 +256,22 @@ func (c *layerCache) lockWorkspace(workspaceID id.Workspace, entryCount int) *wo
 
 // evict drops the workspaces that are idle or beyond the bounds.
 func (c *layerCache) evict(now time.Time) {
+	if c.forks != nil {
+		c.forks.evict(now)
+	}
 	c.mutex.Lock()
 	var evicted []*workspaceLayers
-	entryCount := 0
+	var imageBytes int64
 	for _, w := range c.workspaces.Values() {
-		entryCount += w.entryCount
+		imageBytes += w.imageBytes
 	}
 	for _, w := range c.workspaces.Values() {
 		count := c.workspaces.Len()
-		if now.Sub(w.lastUse) < idleTimeout && count < maxCachedWorkspaces && (entryCount <= maxCachedEntries || count == 1) {
+		if now.Sub(w.lastUse) < idleTimeout && count < c.maxCount && (imageBytes <= maxCachedBytes || count == 1) {
 			break
 		}
 		c.workspaces.RemoveOldest()
-		evicted, entryCount = append(evicted, w), entryCount-w.entryCount
+		evicted, imageBytes = append(evicted, w), imageBytes-w.imageBytes
 	}
 	c.mutex.Unlock()
 	for _, w := range evicted {
@@ -225,10 +285,7 @@ func (c *layerCache) evict(now time.Time) {
 
 // retireSegment drops the layers that read from a segment, so that its disk space is freed with their last mount.
 func (c *layerCache) retireSegment(path string) {
-	c.mutex.Lock()
-	workspaces := c.workspaces.Values()
-	c.mutex.Unlock()
-	for _, w := range workspaces {
+	for _, w := range append(c.listWorkspaces(), c.forks.listWorkspaces()...) {
 		if !w.mutex.TryLock() {
 			continue // Eviction must not wait for a build. The workspace's next mount, or its timeout, drops the layer.
 		}
@@ -237,4 +294,10 @@ func (c *layerCache) retireSegment(path string) {
 		}
 		w.mutex.Unlock()
 	}
+}
+
+func (c *layerCache) listWorkspaces() []*workspaceLayers {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.workspaces.Values()
 }

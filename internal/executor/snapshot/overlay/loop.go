@@ -2,13 +2,16 @@ package overlay
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
 	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/platform/loopdevice"
 )
 
@@ -62,4 +65,36 @@ func attachLoopDevice(file *os.File, offset uint64, isVirtual bool) (*os.File, e
 		return nil, os.NewSyscallError("configure a loop device", err)
 	}
 	return device, nil
+}
+
+// checkLoopSwitch fails unless this process can attach a loop device, find it again by its file, and replace that file.
+func checkLoopSwitch(directory string) error {
+	file, err := os.OpenFile(directory, os.O_RDWR|unix.O_TMPFILE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := file.Truncate(erofs.BlockSize); err != nil {
+		return err
+	}
+	device, err := attachLoopDevice(file, 0, false)
+	if err != nil {
+		return err
+	}
+	defer device.Close()
+	fileName, err := loopdevice.ReadBackingName(filepath.Base(device.Name()))
+	if err != nil {
+		return err
+	}
+	if attached, err := loopdevice.ListAttached(); err != nil || len(attached[fileName]) == 0 {
+		return errors.Join(fmt.Errorf("the list of loop devices lacks %s", device.Name()), err)
+	}
+	return loopdevice.ReplaceFile(device, file)
+}
+
+// hasVirtualFile reports whether the named loop device may not have switched. Only a virtual file's name is an ID without a suffix.
+func hasVirtualFile(deviceName string) bool {
+	fileName, readErr := loopdevice.ReadBackingName(deviceName)
+	_, parseErr := id.Parse[id.Segment](fileName)
+	return readErr != nil || parseErr == nil
 }

@@ -12,22 +12,24 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
 	"github.com/quillfern/snapws/internal/platform/mountapi"
 )
 
-// createOverlayWithChanges is createOverlay for a new upper directory, which receives spec.Changes.
-func (b *Backend) createOverlayWithChanges(ctx context.Context, spec snapshot.Spec, directory int) (int, error) {
+// createOverlayWithChanges is createOverlayOnBase for a new upper directory, which receives spec.Changes.
+func (m *mount) createOverlayWithChanges(ctx context.Context, spec snapshot.Spec, directory int) (int, error) {
+	b := m.backend
 	if !spec.HasChanges() {
-		return b.createOverlay(spec, directory)
+		return m.createOverlayOnBase(spec, directory)
 	}
 	writable := spec
 	writable.ReadOnly = !hasUpperLayer(spec)
-	overlay, err := b.createOverlay(writable, directory)
+	overlay, err := m.createOverlayOnBase(writable, directory)
 	if err != nil {
 		return -1, err
 	}
 	if err = snapshot.WriteChanges(ctx, overlay, spec); err == nil && spec.ReadOnly {
-		err = os.NewSyscallError("make a mount read-only", unix.MountSetattr(overlay, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}))
+		err = setReadOnly(overlay, true)
 	}
 	if err == nil {
 		// The changes may have been on disk in the replaced mount, so they must be in this one.
@@ -40,14 +42,18 @@ func (b *Backend) createOverlayWithChanges(ctx context.Context, spec snapshot.Sp
 	return overlay, nil
 }
 
-// createOverlay returns a detached overlay of the private directory of spec on its base.
-func (b *Backend) createOverlay(spec snapshot.Spec, directory int) (int, error) {
-	layers, err := b.layers.acquireLayers(spec.Base)
+// createOverlayOnBase returns a detached overlay of the private directory of spec on its base.
+func (m *mount) createOverlayOnBase(spec snapshot.Spec, directory int) (int, error) {
+	b := m.backend
+	layers, err := b.layers.acquireLayers(spec.Base, false)
 	if err != nil {
 		return -1, err
 	}
 	layers = b.layers.addIndexLayer(layers, spec.Base, owner{spec.UID, spec.GID})
 	defer b.layers.release(layers...)
+	if spec.BeforePublish != nil {
+		m.listLowerPaths = newPathLookup(layers)
+	}
 	return b.stackOnLayers(spec, directory, layers)
 }
 
@@ -68,7 +74,7 @@ func (b *Backend) stackOnLayers(spec snapshot.Spec, directory int, layers []*lay
 		}
 		lowers[index] = lower
 	}
-	return b.stackOverlay(spec, directory, lowers, extraOptions...)
+	return b.stackOverlay(spec, directory, lowers, layers[0].isCompact, extraOptions...)
 }
 
 // mapOwner makes a mount that was never attached show the files of user and group 0 as fileOwner's.
@@ -90,7 +96,7 @@ func (b *Backend) mapOwner(mount int, fileOwner owner) (err error) {
 }
 
 // stackOverlay takes the mounts of the lower layers, lowest first.
-func (b *Backend) stackOverlay(spec snapshot.Spec, directory int, lowers []int, extraOptions ...string) (int, error) {
+func (b *Backend) stackOverlay(spec snapshot.Spec, directory int, lowers []int, hasCompactBase bool, extraOptions ...string) (int, error) {
 	directoryPath := snapshot.GetDescriptorPath(directory)
 	var lowerPaths []string
 	options, attributes := []string{"source=" + b.getSource(spec.ID), "xino=on"}, mountapi.SafeAttributes
@@ -103,6 +109,14 @@ func (b *Backend) stackOverlay(spec snapshot.Spec, directory int, lowers []int, 
 	} else {
 		options = append(options, "upperdir="+directoryPath+"/upper", "workdir="+directoryPath+"/work", "redirect_dir=on", "metacopy=on", "index=off")
 		options = append(options, extraOptions...)
+	}
+	var paddingMounts []int
+	if hasCompactBase {
+		lowerPaths = append(lowerPaths, snapshot.GetDescriptorPath(lowers[0])+"/"+erofs.EmptyDirectory)
+		var err error
+		if paddingMounts, err = b.padding.getMounts(len(lowerPaths)); err != nil {
+			return -1, err
+		}
 	}
 	for index, lower := range slices.Backward(lowers) {
 		if b.layers.usesLoopDevices {
@@ -118,7 +132,15 @@ func (b *Backend) stackOverlay(spec snapshot.Spec, directory int, lowers []int, 
 		}
 		lowerPaths = append(lowerPaths, snapshot.GetDescriptorPath(lower))
 	}
-	overlay, err := mountapi.CreateMount("overlay", append(options, "lowerdir="+strings.Join(lowerPaths, ":")), attributes)
+	if hasCompactBase {
+		lowerPaths[len(lowerPaths)-1] += "/" + erofs.ContentDirectory
+		for _, path := range lowerPaths {
+			options = append(options, "lowerdir+="+path)
+		}
+	} else {
+		options = append(options, "lowerdir="+strings.Join(lowerPaths, ":"))
+	}
+	overlay, err := mountapi.CreateMountWithDescriptors("overlay", options, "lowerdir+", paddingMounts, attributes)
 	// The kernel only logs that it cannot create its work directory, and makes the overlay read-only.
 	var status unix.Statfs_t
 	if err == nil && !spec.ReadOnly && unix.Fstatfs(overlay, &status) == nil && status.Flags&unix.ST_RDONLY != 0 {

@@ -11,8 +11,9 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/executor/snapshot/volume"
+	"github.com/quillfern/snapws/internal/executor/snapshot/reads"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 )
 
 // moveMountBeneath is MOVE_MOUNT_BENEATH, which Linux has since 6.5.
@@ -23,10 +24,15 @@ type mount struct {
 	id      id.Mount
 	// isReadOnly says that the overlay has no upper layer.
 	isReadOnly bool
-	sizeLimit  int64
-	base       snapshot.Base
+	// isTargetReadOnly also covers an overlay whose upper layer is only for updates.
+	isTargetReadOnly bool
+	caller           snapshot.Credentials
+	sizeLimit        int64
+	base             snapshot.Base
 	// flusher is nil for a mount without an upper layer.
 	flusher *snapshot.Flusher
+	// listLowerPaths is set for Spec.BeforePublish.
+	listLowerPaths func(number uint32) []string
 
 	// mutex guards the remaining fields.
 	mutex  sync.Mutex
@@ -39,14 +45,17 @@ type mount struct {
 	device  uint64
 	upper   int
 	scanner *snapshot.Scanner
-	// volume holds the upper directory of a mount that has a size limit.
-	volume *volume.Volume
+	// store is nil if the upper directory is in the private directory: it is unused, or an earlier release created it without a size limit.
+	store upperStore
 	// remounted is closed when the last remount to read-only has finished.
 	remounted chan struct{}
 }
 
 func (b *Backend) newMount(spec snapshot.Spec, target *snapshot.Target) *mount {
-	return &mount{backend: b, id: spec.ID, isReadOnly: !hasUpperLayer(spec), sizeLimit: spec.SizeLimit, base: spec.Base, target: target, pin: -1, upper: -1}
+	return &mount{
+		backend: b, id: spec.ID, isReadOnly: !hasUpperLayer(spec), isTargetReadOnly: spec.ReadOnly, caller: spec.Caller,
+		sizeLimit: spec.SizeLimit, base: spec.Base, target: target, pin: -1, upper: -1,
+	}
 }
 
 func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
@@ -57,21 +66,27 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 		return err
 	}
 	defer unix.Close(directory)
-	if needsVolume(spec) {
-		if m.volume, err = m.backend.volumes.Acquire(m.backend.getUpperPath(m.id), spec.SizeLimit, spec.IsUpdatable); err != nil {
+	if hasUpperLayer(spec) {
+		if err := m.createLayer(spec); err != nil {
 			return err
 		}
 	}
 	if err := m.openUpper(spec, true); err != nil {
 		return err
 	}
-	overlay, err := m.createOverlay(directory, func(parent int) (int, error) { return m.backend.createOverlayWithChanges(ctx, spec, parent) })
-	if err != nil && m.volume != nil && m.volume.CheckIntegrity() != nil {
+	overlay, err := m.createOverlay(directory, func(parent int) (int, error) { return m.createOverlayWithChanges(ctx, spec, parent) })
+	if err != nil && m.store != nil && m.store.CheckIntegrity() != nil {
 		return apierror.New(apierror.NoSpace, "the executor's disk was full or failed while the mount's files were written: %s", err.Error())
 	} else if err != nil {
 		return err
 	}
-	if replaced != nil {
+	if err := m.setExemptBytes(spec.ExemptBytes); err != nil {
+		return m.closeOverlay(overlay, err)
+	}
+	if spec.BeforePublish != nil {
+		spec.BeforePublish(overlay, reads.Layers{Upper: m.upper, ListLowerPaths: m.listLowerPaths})
+	}
+	if failpoint.Reach("overlay.publish"); replaced != nil {
 		err = replaced.end(ctx, nil, spec.CheckReplaced, func() error { return m.replace(replaced, overlay, directory) })
 	} else {
 		m.record.IsPending = false
@@ -92,6 +107,7 @@ func (m *mount) closeOverlay(overlay int, err error) error {
 
 // attach claims the target, stores the record and publishes the overlay.
 func (m *mount) attach(caller snapshot.Credentials, overlay, directory int, syncsRecord bool) error {
+	m.record.Device = m.backend.getBootDevice(overlay)
 	m.record.restoreMountPointMode(m.target)
 	mountPoint, isCreated, err := m.target.Claim(caller)
 	if err != nil {
@@ -117,6 +133,7 @@ func (m *mount) attach(caller snapshot.Credentials, overlay, directory int, sync
 }
 
 func (m *mount) moveOnto(overlay, mountPoint, flags int) error {
+	failpoint.Reach("overlay.before-move")
 	if err := unix.MoveMount(overlay, "", mountPoint, "", flags|unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH); err != nil {
 		return snapshot.NewPathError("mount at", m.target.Path, err)
 	}
@@ -137,14 +154,14 @@ func (m *mount) adopt(root int) (err error) {
 
 // replace ends replaced on disk, and then swaps the two mounts.
 func (m *mount) replace(replaced *mount, overlay, directory int) error {
-	m.record.IsPending, m.record.Replaces = false, replaced.id
+	m.record.IsPending, m.record.Replaces, m.record.Device = false, replaced.id, m.backend.getBootDevice(overlay)
 	m.record.IsTargetCreated, m.record.Covered = replaced.record.IsTargetCreated, replaced.record.Covered
 	err := writeRecord(directory, m.record)
 	if err == nil {
 		err = os.NewSyscallError("fsync", unix.Fsync(directory))
 	}
 	if err == nil {
-		err = m.swap(overlay, directory)
+		err = m.swap(overlay)
 	}
 	if err != nil {
 		return errors.Join(err, writeRecord(directory, record{IsPending: true}))
@@ -153,33 +170,35 @@ func (m *mount) replace(replaced *mount, overlay, directory int) error {
 }
 
 // swap puts overlay in the place of the mount at the target.
-func (m *mount) swap(overlay, directory int) error {
+func (m *mount) swap(overlay int) error {
 	top, err := m.target.Open()
 	if err != nil {
 		return snapshot.NewPathError("open", m.target.Path, err)
 	}
 	defer unix.Close(top)
-	beneathErr := m.moveOnto(overlay, top, moveMountBeneath)
+	beneathErr := m.moveOnto(overlay, top, failpoint.Override("overlay.move-beneath-flag", moveMountBeneath))
 	if err := unix.Unmount(snapshot.GetDescriptorPath(top), unix.MNT_DETACH); err != nil {
 		return snapshot.NewPathError("unmount", m.target.Path, err)
-	} else if beneathErr != nil {
-		// Without MOVE_MOUNT_BENEATH, the empty mount point shows for a moment.
-		return m.attach(snapshot.Credentials{}, overlay, directory, false)
+	} else if beneathErr == nil {
+		return nil
 	}
-	return nil
+	// Without MOVE_MOUNT_BENEATH, the mount point shows for a moment. It keeps snapshot.CoveredMode.
+	mountPoint, err := m.target.Open()
+	if err != nil {
+		return snapshot.NewPathError("open", m.target.Path, err)
+	}
+	defer unix.Close(mountPoint)
+	return m.moveOnto(overlay, mountPoint, 0)
 }
 
-func (m *mount) resume(ctx context.Context, spec snapshot.Spec) (err error) {
+func (m *mount) resume(spec snapshot.Spec) (err error) {
 	if m.record, err = m.backend.readRecord(m.id); err != nil {
 		return err
 	}
-	if m.volume, err = m.backend.reopenVolume(m.id); err != nil {
+	if m.store, err = m.backend.reopenStore(m.id); err != nil {
 		return err
 	}
 	if err := m.openUpper(spec, false); err != nil {
-		return err
-	}
-	if err := m.scanner.ScanTornFiles(ctx, spec.SavedTrees); err != nil {
 		return err
 	}
 	device, birth, err := statRoot(m.target.Parent, m.target.Name)
@@ -193,7 +212,7 @@ func (m *mount) resume(ctx context.Context, spec snapshot.Spec) (err error) {
 		isAttached = false
 	}
 	if isAttached {
-		if _, upperBirth, err := statRoot(m.upper, ""); err != nil || upperBirth != birth || m.volume != nil && !m.volume.WasMounted {
+		if _, upperBirth, err := statRoot(m.upper, ""); err != nil || upperBirth != birth || m.store != nil && !m.store.WasMounted() {
 			return errors.New("the data directory was replaced while the mount was in use, so its changes are out of the executor's reach: " +
 				"copy what you need out of the mount, then discard it")
 		}
@@ -201,34 +220,36 @@ func (m *mount) resume(ctx context.Context, spec snapshot.Spec) (err error) {
 			return err
 		}
 		if !spec.HasDeadLower {
-			return errors.Join(m.thaw(), m.applySizeLimit(spec)) // The earlier process may have died during an unmount.
+			return errors.Join(m.thaw(), m.setExemptBytes(spec.ExemptBytes)) // The earlier process may have died during an unmount.
 		}
 		// The FUSE server died with the earlier process. As far as possible, keep the old overlay off the upper directory.
 		_ = m.freeze()
-		m.releasePin(nil)
+		m.releasePin()
+	} else if err := m.checkLostOverlay(); err != nil {
+		return err
 	}
 	directory, err := unix.Open(m.backend.state.GetPath(m.id), unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return os.NewSyscallError("open the private directory", err)
 	}
 	defer unix.Close(directory)
-	if m.volume != nil {
-		if err := m.volume.PrepareRemount(m.id.String()); err != nil {
+	if m.store != nil {
+		if err := m.store.PrepareRemount(); err != nil {
 			return err
 		}
 	}
 	overlay, err := m.createOverlay(directory, func(parent int) (int, error) {
 		_ = unix.Mkdirat(parent, "work", 0o700) // It exists, unless a power loss dropped it.
-		return m.backend.createOverlay(spec, parent)
+		return m.createOverlayOnBase(spec, parent)
 	})
 	if err != nil {
 		return err
 	}
-	if err := m.applySizeLimit(spec); err != nil {
+	if err := m.setExemptBytes(spec.ExemptBytes); err != nil {
 		return m.closeOverlay(overlay, err)
 	}
 	if isAttached {
-		err = m.swap(overlay, directory)
+		err = m.swap(overlay)
 	} else if err = unblockMountPoint(m.target); err == nil {
 		if err = m.attach(spec.Caller, overlay, directory, false); err != nil {
 			blockMountPoint(m.target)
@@ -246,6 +267,9 @@ func (m *mount) adoptTarget() error {
 		return snapshot.NewPathError("open", m.target.Path, err)
 	}
 	defer unix.Close(root)
+	if err := setReadOnly(root, m.isTargetReadOnly); err != nil { // The earlier process may have died during an unmount.
+		return err
+	}
 	return m.adopt(root)
 }
 
@@ -286,7 +310,7 @@ func (m *mount) checkUpper() error {
 		return apierror.New(apierror.NotFound, "mount %s has ended", m.id)
 	}
 	var stat unix.Stat_t
-	if err := unix.Fstat(m.upper, &stat); err != nil || stat.Nlink == 0 || m.volume != nil && m.volume.IsDeleted() {
+	if err := unix.Fstat(m.upper, &stat); err != nil || stat.Nlink == 0 || m.store != nil && m.store.IsDeleted() {
 		return apierror.New(apierror.NotFound, "the changes of %q were deleted from the executor's data directory", m.target.Path)
 	}
 	return nil
@@ -297,8 +321,8 @@ func (m *mount) checkPublished() error {
 	if err := m.checkUpper(); err != nil {
 		return err
 	}
-	if m.volume != nil {
-		if err := m.volume.CheckIntegrity(); err != nil {
+	if m.store != nil {
+		if err := m.store.CheckIntegrity(); err != nil {
 			return err
 		}
 	}
@@ -318,6 +342,9 @@ func (m *mount) Capture(ctx context.Context, options snapshot.CaptureOptions) (*
 
 // CheckIntegrity implements snapshot.Mount.
 func (m *mount) CheckIntegrity() error { return m.flusher.CheckIntegrity() }
+
+// RecordRenames implements snapshot.Mount.
+func (m *mount) RecordRenames(hasGap bool) { m.scanner.RecordRenames(hasGap) }
 
 // OwnsDirectory implements snapshot.Mount. The device is set before the mount is returned.
 func (m *mount) OwnsDirectory(directory snapshot.FileID) bool { return directory.Device == m.device }

@@ -37,6 +37,9 @@ func (b *Backend) probe() error {
 		return err
 	}
 	defer unix.Close(directory)
+	if err := createUpper(directory, spec); err != nil {
+		return err
+	}
 	segment, content := filepath.Join(b.state.GetPath(spec.ID), "segment"), bytes.Repeat([]byte{1}, erofs.BlockSize)
 	if err := os.WriteFile(segment, content, 0o600); err != nil {
 		return err
@@ -47,7 +50,7 @@ func (b *Backend) probe() error {
 			{Path: "short", Kind: manifest.File, Mode: 0o600, Size: 2 * erofs.BlockSize, Chunks: make([]chunk.Hash, 1)},
 		},
 		"old": {{Path: "old/file", Kind: manifest.File, Mode: 0o600, Size: erofs.BlockSize, Chunks: chunk.Split(content)}},
-	}), manifest.Digest{}, probeSegment(segment))
+	}, !b.layers.usesLoopDevices), manifest.Digest{}, probeSegment(segment))
 	if err != nil {
 		return err
 	}
@@ -89,5 +92,7 @@ var checkShortRead = func(path string) error {
 	}
 }
 
-// UsesLoopDevices reports whether images are attached through loop devices, which makes first reads slower.
-func (b *Backend) UsesLoopDevices() bool { return b.layers.usesLoopDevices }
+// GetTraits implements snapshot.Backend.
+func (b *Backend) GetTraits() snapshot.Traits {
+	return snapshot.Traits{UsesLoopDevices: b.layers.usesLoopDevices, EnforcesSizeLimits: true, SwitchesVirtualFiles: b.layers.switchesVirtualFiles}
+}

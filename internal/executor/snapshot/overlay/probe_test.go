@@ -28,6 +28,6 @@ func TestPaddedShortReadSelectsLoopDevices(t *testing.T) {
 		t.Skip(err)
 	}
 	require.NoError(t, err)
-	require.True(t, backend.UsesLoopDevices())
+	require.True(t, backend.GetTraits().UsesLoopDevices)
 	require.NoError(t, backend.Close())
 }

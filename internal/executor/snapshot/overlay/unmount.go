@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"strings"
 	"time"
 
@@ -11,8 +12,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/executor/snapshot/usage"
-	"github.com/quillfern/snapws/internal/executor/snapshot/volume"
+	"github.com/quillfern/snapws/internal/executor/snapshot/pool"
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
@@ -38,68 +38,110 @@ func (m *mount) end(ctx context.Context, filter snapshot.CaptureFilter, check fu
 		return err
 	}
 	path := m.target.GetCurrentPath()
-	if err := snapshot.RetryWhileBusy(ctx, func() error { return checkUnused(path, m.device, m.pin) }); err != nil {
+	var isCounted bool
+	if err := snapshot.RetryWhileBusy(ctx, func() (err error) { isCounted, err = m.checkUnused(path); return err }); err != nil {
 		return err
 	}
-	// Undoing a freeze is slow, so first check that the unmount is likely to succeed.
-	if err := snapshot.CheckCapture(ctx, m.scanner, snapshot.CaptureOptions{SinglePass: true}, filter, check); err != nil {
-		return err
+	checkContent := func() error {
+		return snapshot.CheckCapture(ctx, m.scanner, snapshot.CaptureOptions{SinglePass: true}, filter, check)
 	}
-	if err := snapshot.RetryWhileBusy(ctx, m.freeze); err != nil {
-		return err
-	}
-	err := snapshot.CheckCapture(ctx, m.scanner, snapshot.CaptureOptions{SinglePass: true}, filter, check) // Nothing can change now.
-	if m.base.HandOverMount(m.pin); err == nil && publishSuccessor != nil {
-		err = publishSuccessor()
+	// A run's writes fail while the mount is read-only, so first check that the unmount is likely to succeed.
+	err := checkContent()
+	if err == nil && isCounted && publishSuccessor == nil {
+		err = m.detachWithoutSync(ctx, checkContent)
+	} else if err == nil {
+		err = m.freezeAndDetach(ctx, checkContent, publishSuccessor)
 	}
 	if err != nil {
-		return errors.Join(err, m.thaw())
+		return err
 	}
-	if publishSuccessor == nil {
-		detachDevice(m.target.GetCurrentPath(), m.device)
-		m.record.releaseMountPoint(m.target)
-	}
+	m.base.HandOverMount(m.pin)
 	if err := m.remove(); err != nil {
 		slog.Warn("cannot delete an ended mount's files", "mount", m.id, "error", err)
 	}
 	return nil
 }
 
-// checkUnused returns busy while a process or sandbox uses the mount of device at path. pin is the mount's pin, or -1.
-func checkUnused(path string, device uint64, pin int) error {
-	root, ok := openDevice(path, device)
-	if !ok {
-		return usage.CheckDetached(device, path)
+func (m *mount) freezeAndDetach(ctx context.Context, checkContent, publishSuccessor func() error) error {
+	if err := snapshot.RetryWhileBusy(ctx, m.freeze); err != nil {
+		return err
 	}
-	err := usage.Check(root, path)
-	unix.Close(root)
+	err := checkContent() // Nothing can change now.
+	if err == nil && publishSuccessor != nil {
+		err = publishSuccessor()
+	}
 	if err != nil {
-		return err
+		return errors.Join(err, m.thaw())
 	}
-	if err := checkMountUsers(path, device); err != nil {
-		return err
-	}
-	if err := usage.CheckUnlistedMounts(device, pin, path); err != nil {
-		return err
-	}
-	return checkMountUsers(path, device) // A process may have entered during the scan.
-}
-
-// checkMountUsers returns busy if umount(2) would refuse the mount of device at path.
-func checkMountUsers(path string, device uint64) error {
-	target, err := snapshot.OpenTarget(path, snapshot.Credentials{}, false)
-	if err != nil {
-		return err
-	}
-	defer target.Close()
-	if actual, _, err := statRoot(target.Parent, target.Name); err != nil || actual != device {
-		return target.NewMissingError()
-	}
-	// MNT_EXPIRE makes umount(2)'s test for users, but only marks an unused mount. statRoot cleared any earlier mark.
-	if errors.Is(unix.Unmount(snapshot.GetDescriptorPath(target.Parent)+"/"+target.Name, unix.MNT_EXPIRE|unix.UMOUNT_NOFOLLOW), unix.EBUSY) {
-		return apierror.New(apierror.Busy, "%q is in use: a process has a file open or its working directory there, or a file system is mounted inside", path)
+	if publishSuccessor == nil {
+		m.detachTarget()
 	}
 	return nil
+}
+
+func (m *mount) detachTarget() {
+	detachDevice(m.target.GetCurrentPath(), m.device)
+	m.record.releaseMountPoint(m.target)
+}
+
+// detachWithoutSync is freezeAndDetach without the sync of the whole pool that a freeze starts. It needs the reference counts.
+//
+// It makes only the mount at the target read-only. Its inherited copies end with it, or with its mount point. If one outlasts that,
+// the overlay is frozen after all. A write that went through a copy in the meantime restores the mount.
+func (m *mount) detachWithoutSync(ctx context.Context, checkContent func() error) error {
+	if err := snapshot.RetryWhileBusy(ctx, func() error { return m.setTargetReadOnly(true) }); err != nil {
+		return err
+	}
+	hasOtherPath := m.countIdleMounts(m.target.GetCurrentPath()) != 1
+	if err := checkContent(); err != nil {
+		return errors.Join(err, m.setTargetReadOnly(m.isTargetReadOnly))
+	}
+	if m.detachTarget(); !hasOtherPath {
+		return nil
+	}
+	var err error
+	if !m.hasOnlyPin() {
+		err = snapshot.RetryWhileBusy(ctx, m.freeze)
+	}
+	if err == nil {
+		err = checkContent()
+	}
+	if err != nil {
+		return errors.Join(err, m.thaw(), m.attachPin())
+	}
+	return nil
+}
+
+// setTargetReadOnly changes the mount at the target, and none of its copies.
+func (m *mount) setTargetReadOnly(isReadOnly bool) error {
+	root, ok := openDevice(m.target.GetCurrentPath(), m.device)
+	if !ok {
+		return m.target.NewMissingError()
+	}
+	defer unix.Close(root)
+	err := setReadOnly(root, isReadOnly)
+	if errors.Is(err, unix.EBUSY) {
+		return apierror.New(apierror.Busy, "%q is in use: a file is open for writing", m.target.Path)
+	}
+	return err
+}
+
+// attachPin undoes detachTarget.
+func (m *mount) attachPin() error {
+	directory, err := unix.Open(m.backend.state.GetPath(m.id), unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("open the private directory", err)
+	}
+	defer unix.Close(directory)
+	pin := m.pin
+	if err = setReadOnly(pin, m.isTargetReadOnly); err == nil {
+		err = m.attach(m.caller, pin, directory, false)
+	}
+	if err != nil {
+		m.pin = pin
+		return err
+	}
+	return unix.Close(pin)
 }
 
 // freeze makes the overlay read-only in every namespace, or returns busy if a file is open for writing.
@@ -124,8 +166,8 @@ func (m *mount) freeze() error {
 		case <-remounted:
 			if errors.Is(err, unix.EBUSY) {
 				return apierror.New(apierror.Busy, "%q is in use: a file is open for writing", m.target.Path)
-			} else if err != nil && m.volume != nil && (errors.Is(err, unix.EROFS) || m.volume.CheckIntegrity() != nil) {
-				return nil //nolint:nilerr // A volume that has lost a write fails the sync, and refuses writes by itself.
+			} else if err != nil && m.store != nil && (errors.Is(err, unix.EROFS) || m.store.CheckIntegrity() != nil) {
+				return nil //nolint:nilerr // A file system that has lost a write fails the sync, and refuses writes by itself.
 			}
 			return err
 		case <-time.After(delay):
@@ -146,16 +188,10 @@ func (m *mount) thaw() error {
 	return reconfigure(m.pin, "rw")
 }
 
-// releasePin closes the pin in the background, and then releases ended, unless it is nil.
-func (m *mount) releasePin(ended *volume.Volume) {
-	if pin, remounted := m.pin, m.remounted; pin >= 0 || ended != nil {
+// releasePin closes the pin in the background.
+func (m *mount) releasePin() {
+	if pin, remounted := m.pin, m.remounted; pin >= 0 {
 		m.backend.background.syncs.Go(func() error {
-			if ended != nil {
-				defer ended.Release()
-			}
-			if pin < 0 {
-				return nil
-			}
 			if remounted != nil {
 				<-remounted
 			}
@@ -167,19 +203,25 @@ func (m *mount) releasePin(ended *volume.Volume) {
 
 // remove deletes the mount's files, and closes it.
 func (m *mount) remove() error {
-	m.flusher.Close() // Its descriptor would keep the volume from being reused.
-	if m.volume != nil {
-		m.volume.Detach()
+	if m.store != nil {
+		m.store.MarkEnded()
 	}
 	err := m.backend.state.Remove(m.id)
-	m.releasePin(m.volume)
+	if _, isInPool := m.store.(*pool.Layer); isInPool && m.pin >= 0 && m.remounted == nil {
+		m.backend.reaper.addPin(m.pin)
+		m.pin = -1
+	}
+	if m.store != nil {
+		m.backend.reaper.addStore(m.store)
+	}
 	m.close()
 	return err
 }
 
 func (m *mount) close() {
+	m.scanner.Close()
 	m.flusher.Close()
-	m.releasePin(nil)
+	m.releasePin()
 	if m.upper >= 0 {
 		unix.Close(m.upper)
 	}

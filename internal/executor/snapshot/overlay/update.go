@@ -15,14 +15,10 @@ func (m *mount) OpenUpdater() (*snapshot.Updater, error) {
 	if err := m.checkPublished(); err != nil {
 		return nil, err
 	}
-	// A volume is an ext4 in ordered mode, without fast commits.
-	site := snapshot.UpdateSite{Name: "update", OrdersData: m.volume != nil}
-	if m.volume != nil {
-		site.SetExemptBytes = func(byteCount int64) error { return m.volume.SetLimit(m.sizeLimit + byteCount) }
-	}
+	site := snapshot.UpdateSite{Name: "update", SetExemptBytes: m.setExemptBytes}
 	var errs [5]error
 	// The pin is a mount of its own, so a read-only mount stays so for the run.
-	errs[0] = unix.MountSetattr(m.pin, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY})
+	errs[0] = setReadOnly(m.pin, false)
 	site.Root, errs[1] = unix.FcntlInt(uintptr(m.pin), unix.F_DUPFD_CLOEXEC, 0)
 	site.Published, errs[2] = m.target.Open()
 	site.Parent, errs[3] = unix.Openat(m.upper, "..", unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)

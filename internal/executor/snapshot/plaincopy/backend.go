@@ -25,6 +25,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/statedir"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/durable"
 )
 
@@ -45,7 +46,7 @@ type record struct {
 	Replaces id.Mount   `json:"replaces,omitzero"`
 	// UnsyncedBoot is the kernel's boot ID until the copied files are on disk. Only earlier releases set it.
 	UnsyncedBoot string `json:"unsynced_boot,omitempty"`
-	snapshot.RestartRecord
+	snapshot.AttachmentRecord
 }
 
 type ownership struct {
@@ -225,13 +226,17 @@ func (*Backend) Prepare(snapshot.Base) {}
 // BlockTarget implements snapshot.Backend. A copy stays in place.
 func (*Backend) BlockTarget(id.Mount, string) {}
 
-// PrepareSizeLimits implements snapshot.Backend.
-func (*Backend) PrepareSizeLimits(int64) error {
-	return errors.New("a mount of the copy backend is an ordinary directory")
-}
+// GetTraits implements snapshot.Backend.
+func (*Backend) GetTraits() snapshot.Traits { return snapshot.Traits{CopiesFiles: true} }
 
-// GuardAllocation implements snapshot.Backend. The file system itself reserves the blocks of a copy's writes.
-func (*Backend) GuardAllocation(_ int64, allocate func() error) error { return allocate() }
+// PrepareTree implements snapshot.Backend. Copies share no work.
+func (*Backend) PrepareTree(id.Workspace, manifest.Tree) {}
+
+// DropLayers implements snapshot.Backend. Copies have no layers.
+func (*Backend) DropLayers(id.Workspace) {}
+
+// EraseFreedBlocks implements snapshot.Backend. Copies share no file.
+func (*Backend) EraseFreedBlocks() error { return nil }
 
 // RetireSegment implements snapshot.Backend. Copies do not depend on segments.
 func (b *Backend) RetireSegment(string) {}

@@ -85,17 +85,9 @@ func (m *mount) openFlusher(isNew bool) (err error) {
 	return err
 }
 
-// recordRestart follows the check of a recovered mount's identity.
-func (m *mount) recordRestart() {
-	attachment := snapshot.GetAttachment(m.backend.bootID, m.target.Parent)
-	if attachment == m.record.Attachment {
-		return
-	}
-	if m.record.Attachment != "" { // The first release stored none.
-		m.record.AddRestart(m.root, m.backend.state.GetPath(m.id))
-	}
-	m.record.Attachment, m.scanner.LossIntervals = attachment, m.record.ListLossIntervals()
-	if err := m.backend.writeRecord(m.id, m.record); err != nil {
-		slog.Warn("cannot record the restart of a mount; the next start does", "mount", m.id, "error", err)
-	}
+// GetAttachments implements snapshot.Mount.
+func (m *mount) GetAttachments() (initial, current string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.record.GetInitialAttachment(m.backend.state.GetPath(m.id)), snapshot.GetAttachment(m.backend.bootID, m.target.Parent)
 }

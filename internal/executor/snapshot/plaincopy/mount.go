@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -55,6 +56,9 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 		return err
 	}
 	if replaced == nil {
+		if err := m.target.CreateMark(); err != nil {
+			return err
+		}
 		if err := m.rename(getScratchName(m.id), m.target.Name); err != nil { // Renaming replaces only an empty directory.
 			return err
 		}
@@ -155,8 +159,7 @@ func (m *mount) openRoot(name string, spec snapshot.Spec) (err error) {
 	if err == nil {
 		m.rootID = snapshot.FileID{Device: stat.Dev, Inode: stat.Ino}
 		m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{
-			Root: m.root, Base: spec.Base, Owner: spec.GetOwner(), Flusher: m.flusher, StateDirectory: m.backend.state.GetPath(m.id),
-			LossIntervals: m.record.ListLossIntervals(), TornFilesDirectory: m.backend.state.GetPath(m.id),
+			Root: m.root, Base: spec.Base, Owner: spec.GetOwner(), Flusher: m.flusher,
 		})
 	}
 	return err
@@ -180,12 +183,11 @@ func (m *mount) resume(ctx context.Context, spec snapshot.Spec) error {
 	} else if err != nil {
 		return err
 	}
-	m.recordRestart()
-	m.checkFlushStamp()
-	if err := errors.Join(m.loadBaseDirectories(), m.scanner.RestoreModes(), m.checkUnsyncedCopy(ctx)); err != nil {
-		return err
+	if err := m.target.CreateMark(); err != nil { // An earlier release made none.
+		slog.Warn("other executors may not recognize a mount", "mount", m.id, "error", err)
 	}
-	if err := m.scanner.ScanTornFiles(ctx, spec.SavedTrees); err != nil {
+	m.checkFlushStamp()
+	if err := errors.Join(m.loadBaseDirectories(), m.checkUnsyncedCopy(ctx)); err != nil {
 		return err
 	}
 	return m.attachReadOnlyBind()
@@ -254,6 +256,12 @@ func (m *mount) checkNameUnused(ctx context.Context, name string) error {
 	})
 }
 
+// HasChangeBetween implements snapshot.Mount. A copy reads from no segment.
+func (*mount) HasChangeBetween(_, _ time.Time) (bool, error) { return false, nil }
+
+// GetScanner implements snapshot.Mount. A scan of a copy examines every path.
+func (*mount) GetScanner() *snapshot.Scanner { return nil }
+
 // Capture implements snapshot.Mount.
 func (m *mount) Capture(ctx context.Context, options snapshot.CaptureOptions) (*snapshot.Capture, error) {
 	m.mutex.Lock()
@@ -264,6 +272,9 @@ func (m *mount) Capture(ctx context.Context, options snapshot.CaptureOptions) (*
 	}
 	return capture, err
 }
+
+// RecordRenames implements snapshot.Mount.
+func (m *mount) RecordRenames(hasGap bool) { m.scanner.RecordRenames(hasGap) }
 
 // OwnsDirectory implements snapshot.Mount.
 func (m *mount) OwnsDirectory(directory snapshot.FileID) bool { return directory == m.rootID }
@@ -332,6 +343,9 @@ func (m *mount) remove() error {
 			}
 			wasPublished = true
 		}
+	}
+	if _, err := snapshot.GetIdentity(m.target.Parent, m.target.Name); err != nil { // After a rebase, the target is the other copy.
+		m.target.RemoveMark()
 	}
 	var err error
 	if m.hasName(scratchName) {
@@ -402,6 +416,7 @@ func (m *mount) restoreCovered() {
 }
 
 func (m *mount) close() {
+	m.scanner.Close()
 	m.flusher.Close()
 	if m.root >= 0 {
 		unix.Close(m.root)

@@ -19,7 +19,7 @@ import (
 	"github.com/quillfern/snapws/internal/format/id"
 )
 
-// EndedPrefix starts the name of an ended mount's directory under mounts/, and of its image under volumes/.
+// EndedPrefix starts the name of an ended mount's directory under mounts/.
 const EndedPrefix = "ended-"
 
 // Directory holds mounts/ID for each mount, and trash/.

@@ -77,7 +77,12 @@ func CheckChild(parent int, path string, isNameUnique bool) error {
 	if err != nil {
 		return err
 	}
-	name := filepath.Base(path)
+	name, target := filepath.Base(path), device{int(stat.Dev_major), int(stat.Dev_minor)}
+	listInodeNumbers := sync.OnceValue(func() map[uint64]bool {
+		numbers := map[uint64]bool{}
+		addInodeNumbers(numbers, parent, name, target)
+		return numbers
+	})
 	return runCheck(func(namespaces []*namespace) error {
 		directory := locate(namespaces[0].mounts[int(stat.Mnt_id)], path)
 		isOwnCover := func(n *namespace, mount *mountinfo.Info) bool {
@@ -92,7 +97,7 @@ func CheckChild(parent int, path string, isNameUnique bool) error {
 					if p.isSelf && r.path == path { // The backend itself holds the directory open.
 						return false
 					}
-					if !p.isSelf && r.isInDetachedBindMount(namespaces, parent, path) {
+					if !p.isSelf && r.isInDetachedBindMount(namespaces, parent, name, target, listInodeNumbers) {
 						return true
 					}
 					return index == 0 && isWithin(r.path, path) || isNameUnique && strings.Contains(r.path, name) || r.isBelowDirectory(parent, name)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"sync"
 	"testing"
@@ -209,4 +210,25 @@ func BenchmarkProcessScan(b *testing.B) {
 		require.NoError(b, state.scanProcesses())
 	}
 	b.ReportMetric(float64(len(listProcessIDs())), "processes")
+}
+
+func TestUserOfADetachedSubdirectoryIsFoundWithoutPrivilege(t *testing.T) {
+	parent, parentPath := mountMany(t, 1)
+	path, mountPoint := filepath.Join(parentPath, "copy"), t.TempDir()
+	require.NoError(t, os.MkdirAll(path+"/a/b/c", 0o755))
+	require.NoError(t, os.Mkdir(parentPath+"/other", 0o755))
+	require.NoError(t, unix.Mount(path+"/a/b", mountPoint, "", unix.MS_BIND, ""))
+	child := exec.CommandContext(t.Context(), "sleep", "infinity")
+	child.Dir = mountPoint + "/c"
+	require.NoError(t, child.Start())
+	t.Cleanup(func() { _ = child.Wait() }) // The end of the context kills it.
+	require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH))
+
+	runtime.LockOSThread() // The thread ends with the test.
+	header, capabilities := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+	require.NoError(t, unix.Capget(&header, &capabilities[0]))
+	capabilities[0].Effective &^= 1 << unix.CAP_DAC_READ_SEARCH
+	require.NoError(t, unix.Capset(&header, &capabilities[0]))
+	require.ErrorContains(t, CheckChild(parent, path, false), "is in use")
+	require.NoError(t, CheckChild(parent, parentPath+"/other", false))
 }

@@ -140,37 +140,40 @@ func (r *reference) isFileAt(parent int, relativePath string) bool {
 	return err == nil && own.number == r.getInode().number && (r.link == "" || own.device == r.inode.device)
 }
 
-// isInDetachedBindMount reports whether r is within the directory at path in parent, through a bind mount that is in none of namespaces.
-// r.path starts at that mount's root.
-func (r *reference) isInDetachedBindMount(namespaces []*namespace, parent int, path string) bool {
-	// An inherited descriptor belongs to a mount of the namespace in which it was opened.
-	isMountListed := func(mountID int) bool {
-		return slices.ContainsFunc(namespaces, func(n *namespace) bool { return n.mounts[mountID] != nil })
+// isInDetachedBindMount reports whether r is within name in parent, through a mount that is in none of namespaces.
+// r.path starts at that mount's root. If that is a subdirectory, only the result of listInodeNumbers, which are those on target, identifies r.
+func (r *reference) isInDetachedBindMount(namespaces []*namespace, parent int, name string, target device, listInodeNumbers func() map[uint64]bool) bool {
+	isAtPath := r.isFileAt(parent, name+r.path)
+	if r.link == "" || !isAtPath && r.getInode().device != target { // A mapping has no r.link to give its mount.
+		return isAtPath
 	}
-	if r.isFileAt(parent, filepath.Base(path)+r.path) {
-		// In a listed mount, r.path is complete and names another hard link. A mapping has no r.link to give its mount.
-		var stat unix.Statx_t
-		err := unix.Statx(unix.AT_FDCWD, r.link, unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &stat)
-		return err != nil || !isMountListed(int(stat.Mnt_id))
+	// In a listed mount, r.path is complete. An inherited descriptor belongs to a mount of the namespace in which it was opened.
+	var stat unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, r.link, unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &stat); err != nil {
+		return isAtPath
 	}
-	// If the mount's root is a subdirectory, only a file handle gives the whole path. Opening one needs CAP_DAC_READ_SEARCH.
-	handle, mountID, err := unix.NameToHandleAt(unix.AT_FDCWD, r.link, unix.AT_SYMLINK_FOLLOW)
-	if err != nil || isMountListed(mountID) {
-		return false
+	isListed := slices.ContainsFunc(namespaces, func(n *namespace) bool { return n.mounts[int(stat.Mnt_id)] != nil })
+	return !isListed && (isAtPath || listInodeNumbers()[r.inode.number])
+}
+
+// addInodeNumbers adds the number of name in parent to numbers, and those of its descendants on that file system, as far as this process may list them.
+func addInodeNumbers(numbers map[uint64]bool, parent int, name string, target device) {
+	var stat unix.Statx_t
+	err := unix.Statx(parent, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_TYPE, &stat)
+	if err != nil || target != (device{int(stat.Dev_major), int(stat.Dev_minor)}) {
+		return
 	}
-	fileSystem, err := unix.Openat(parent, ".", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if numbers[stat.Ino] = true; stat.Mode&unix.S_IFMT != unix.S_IFDIR {
+		return
+	}
+	descriptor, err := unix.Openat(parent, name, unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return false
+		return
 	}
-	defer unix.Close(fileSystem)
-	if own, err := statInode(fileSystem, ""); err != nil || own.device != r.getInode().device {
-		return false
+	directory := os.NewFile(uintptr(descriptor), name)
+	defer directory.Close()
+	children, _ := directory.Readdirnames(0) // Those before an error count.
+	for _, child := range children {
+		addInodeNumbers(numbers, descriptor, child, target)
 	}
-	descriptor, err := unix.OpenByHandleAt(fileSystem, handle, unix.O_PATH|unix.O_CLOEXEC)
-	if err != nil {
-		return false
-	}
-	defer unix.Close(descriptor)
-	resolvedPath, err := os.Readlink("/proc/thread-self/fd/" + strconv.Itoa(descriptor))
-	return err == nil && isWithin(resolvedPath, path)
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,6 +16,8 @@ const (
 	payloadCommand = 1
 	payloadChange  = 2
 	payloadCheck   = 3 // since format version 2 of the state
+	// payloadCompressedCommand is followed by a Zstandard frame of a command. It exists since format version 4.
+	payloadCompressedCommand = 4
 )
 
 // StateMachine is the replicated state.
@@ -29,8 +32,32 @@ type StateMachine interface {
 
 // A Fencer is a StateMachine that must know where acknowledged entries may have been lost.
 type Fencer interface {
-	// FenceHoldings is Apply for an entry that removes a member that was declared lost.
-	FenceHoldings(batch *pebble.Batch, index uint64) error
+	// FenceHoldings is Apply for an entry that removes a member that was declared lost. nonce is MembershipChange.nonce.
+	FenceHoldings(batch *pebble.Batch, index, nonce uint64) error
+}
+
+// A Prefetcher is a StateMachine that can read for later entries of a batch while it applies the earlier ones.
+type Prefetcher interface {
+	// Prefetch precedes the batch's first Apply. database does not change until stop has returned. An element of commands may be nil.
+	Prefetch(database pebble.Reader, firstIndex uint64, commands [][]byte) (stop func())
+}
+
+// minPrefetchedEntries take long enough to apply for a second goroutine to get ahead.
+const minPrefetchedEntries = 4
+
+// StartPrefetch calls Prefetch for the consecutive entries of one batch, if machine has it. stop may be called again.
+func StartPrefetch(machine StateMachine, database pebble.Reader, entries []*raftpb.Entry) (stop func()) {
+	prefetcher, ok := machine.(Prefetcher)
+	if !ok || len(entries) < minPrefetchedEntries {
+		return func() {}
+	}
+	commands := make([][]byte, len(entries))
+	for position, entry := range entries {
+		if data := entry.GetData(); entry.GetType() == raftpb.EntryNormal && len(data) > 0 && data[0] == payloadCommand {
+			commands[position] = data[1:]
+		}
+	}
+	return sync.OnceFunc(prefetcher.Prefetch(database, entries[0].GetIndex(), commands))
 }
 
 // Result is the outcome of the entry at Term and Index.
@@ -92,6 +119,12 @@ func decodeEntry(entry *raftpb.Entry) (command []byte, change *pb.MembershipChan
 		return nil, nil, nil
 	case payload[0] == payloadCommand:
 		return payload[1:], nil, nil
+	case payload[0] == payloadCompressedCommand:
+		command, err = getDecoder().DecodeAll(payload[1:], nil)
+		if err != nil {
+			return nil, nil, err
+		}
+		return command, nil, nil
 	case payload[0] == payloadChange:
 		change = &pb.MembershipChange{}
 		return nil, change, proto.Unmarshal(payload[1:], change)
@@ -122,7 +155,7 @@ func ApplyEntries(machine StateMachine, batch *pebble.Batch, applied *pb.Applied
 		if command != nil {
 			result.Value, err = machine.Apply(batch, next, configuration.GetMembership(), command)
 		} else if fencer, ok := machine.(Fencer); ok && err == nil && removesLostMember(configuration, change) {
-			err = fencer.FenceHoldings(batch, next)
+			err = fencer.FenceHoldings(batch, next, change.GetNonce())
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("apply entry %d: %w", next, err)

@@ -96,6 +96,14 @@ func checkLayout(before, after *pb.Configuration, isSelected func(*pb.Member) bo
 	return nil
 }
 
+// checkRemoval is checkLayout for a removal. A member that is down protects no zone, so only the last voter's removal is then refused.
+func checkRemoval(before, after *pb.Configuration, change *pb.MembershipChange, isSelected func(*pb.Member) bool) error {
+	if _, _, totalCount := measureLargestZone(after, isSelected); change.GetIsMemberDown() && totalCount > 0 {
+		return nil
+	}
+	return checkLayout(before, after, isSelected)
+}
+
 // applyChange returns the configuration after change, which is before itself if change has no
 // effect or is refused. Repeating a change that has taken effect is not an error.
 func applyChange(before *pb.Configuration, change *pb.MembershipChange, position *pb.LogPosition) (*pb.Configuration, error) {
@@ -133,13 +141,31 @@ func applyChange(before *pb.Configuration, change *pb.MembershipChange, position
 			return before, nil
 		}
 		member.Status = pb.MemberStatus_MEMBER_STATUS_LEAVING
-		err = checkLayout(before, after, isStaying)
+		err = checkRemoval(before, after, change, isStaying)
+	case kind == pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_CANCEL_REMOVAL:
+		if isStaying(member) {
+			return before, nil
+		}
+		member.Status = pb.MemberStatus_MEMBER_STATUS_VOTER
+	case kind == demoteKind:
+		if !isVoter(member) || before.GetDemotedId() != 0 {
+			err = fmt.Errorf("%w: member %q does not vote, or a member is already demoted", ErrInvalidMembership, member.GetName())
+		}
+		after.DemotedId = id
+	case kind == reinstateKind:
+		if before.GetDemotedId() != id {
+			return before, nil
+		}
+		after.DemotedId = 0
 	case isRemoval(change), kind == pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_MARK_LEAVING:
 		// A joining member has nothing to hand over, and as a leaving one it would gain a vote.
 		after.Membership.Members = slices.DeleteFunc(after.Membership.Members, func(other *pb.Member) bool { return other == member })
 		after.RemovedIds = append(after.RemovedIds, id)
+		if id == before.GetDemotedId() || kind == pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_REMOVE_LOST {
+			after.DemotedId = 0
+		}
 		if isVoter(member) && kind != pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_REMOVE_LOST {
-			err = checkLayout(before, after, isVoter)
+			err = checkRemoval(before, after, change, isVoter)
 		}
 	default:
 		err = fmt.Errorf("%w: unknown kind of change %d", ErrInvalidMembership, kind)

@@ -30,6 +30,10 @@ const (
 	changeTicks = 20
 	// A leader whose log or state makes no progress for stallTicks hands over leadership.
 	stallTicks = 80
+	// If only its state does, the successor must have applied the same entries stallFactor times as fast.
+	stallFactor = 3
+	// A leader that resigns, because its handover took resignTicks, does not campaign for abstainTicks.
+	resignTicks, abstainTicks = 8, 80
 	// raftElectionTicks drives only the library's own quorum check and its limit on a handover.
 	raftElectionTicks = 20
 )
@@ -44,8 +48,11 @@ type election struct {
 	termStartIndex  uint64 // a leader's first entry
 	changeEndTick   uint64
 	isHandingOver   bool
+	resignTick      uint64 // if not 0, when this leader gives up its handover and resigns
 	stalledTicks    int
 	stalledIndex    uint64
+	stalledCommit   uint64         // the commit index when the stall began
+	passedTicks     map[uint64]int // by member, stalledTicks when it reported that it has applied stalledCommit
 	isCampaigning   bool
 	hasYielded      bool   // to another candidate, since the last term or leader
 	resignedTerm    uint64 // its leader has stepped down
@@ -62,6 +69,7 @@ func (r *Replica) tickElection() {
 		r.raft.Tick()
 		r.checkQuorum()
 		r.checkStall()
+		r.checkHandover()
 		return
 	}
 	if r.leaderID == 0 && len(r.log.pending) > 0 {
@@ -142,11 +150,11 @@ func (r *Replica) observeLeader(leaderID uint64, isLeader bool) {
 	}
 	e := &r.election
 	if isLeader {
-		e.leaderSinceTick, e.termStartIndex, e.stalledTicks = r.tick, r.log.last.GetIndex()+1, 0
+		e.leaderSinceTick, e.termStartIndex, e.stalledTicks, e.passedTicks = r.tick, r.log.last.GetIndex()+1, 0, nil
 	} else if r.isLeader {
 		e.changeEndTick = r.tick + changeTicks
 	}
-	r.leaderID, r.isLeader, e.isHandingOver = leaderID, isLeader, false
+	r.leaderID, r.isLeader, e.isHandingOver, e.resignTick = leaderID, isLeader, false, 0
 	if leaderID != 0 {
 		e.leaderlessTerms = 0
 		r.scheduleCampaign(electionTicks)
@@ -189,7 +197,7 @@ func (r *Replica) hasActiveMajority(configuration *pb.Configuration) bool {
 	for _, member := range configuration.GetMembership().GetMembers() {
 		switch {
 		case !isVoter(member) || r.isLost(member.GetId()):
-		case r.isActive(member.GetId()):
+		case r.isActive(member.GetId()) && !r.isDemoted(member.GetId()):
 			balance++
 		default:
 			balance--
@@ -201,9 +209,12 @@ func (r *Replica) hasActiveMajority(configuration *pb.Configuration) bool {
 // checkQuorum resigns after electionTicks without a majority. The library's own check samples fixed
 // windows, and so takes up to twice its timeout.
 func (r *Replica) checkQuorum() {
-	if r.tick < r.election.leaderSinceTick+electionTicks || r.hasActiveMajority(r.applied.GetConfiguration()) {
-		return
+	if r.tick >= r.election.leaderSinceTick+electionTicks && !r.hasActiveMajority(r.applied.GetConfiguration()) {
+		r.resign()
 	}
+}
+
+func (r *Replica) resign() {
 	for range 2 { // the first check clears the library's record of activity
 		r.submit(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalApplyThread)})
 	}
@@ -218,13 +229,65 @@ func (r *Replica) checkQuorum() {
 }
 
 // checkStall hands over leadership when this member's disk hangs. Heartbeats do not depend on the
-// disk, so the followers would never notice.
+// disk, so the followers would never notice. An entry that every member applies slowly causes no handover.
 func (r *Replica) checkStall() {
 	e, index := &r.election, min(r.log.durable.GetIndex(), r.applied.GetPosition().GetIndex())
 	if index >= r.log.commit || index != e.stalledIndex {
-		e.stalledIndex, e.stalledTicks = index, 0
-	} else if e.stalledTicks++; e.stalledTicks%stallTicks == 0 && r.HandOverLeadership() {
+		e.stalledIndex, e.stalledTicks, e.passedTicks = index, 0, nil
+		return
+	}
+	if e.stalledTicks++; e.stalledTicks == 1 {
+		e.stalledCommit = r.log.commit
+	}
+	if e.stalledTicks%retryTicks != 0 {
+		return
+	}
+	var slowIDs []uint64
+	for _, member := range r.applied.GetConfiguration().GetMembership().GetMembers() {
+		id := member.GetId()
+		passedTicks, hasPassed := e.passedTicks[id]
+		if !hasPassed && id != r.id {
+			r.requestReport(id, 0)
+		}
+		if index < r.log.durable.GetIndex() && (!hasPassed || e.stalledTicks < stallFactor*passedTicks) {
+			slowIDs = append(slowIDs, id)
+		}
+	}
+	if e.stalledTicks%stallTicks == 0 && r.HandOverLeadership(slowIDs...) {
 		r.logger.Warn("handing over leadership because the disk makes no progress", "index", index, "commit_index", r.log.commit)
+	}
+}
+
+// recordAppliedIndex gives checkStall a follower's progress.
+func (r *Replica) recordAppliedIndex(id, index uint64) {
+	e := &r.election
+	if _, hasPassed := e.passedTicks[id]; !hasPassed && r.isLeader && e.stalledTicks > 0 && index >= e.stalledCommit {
+		if e.passedTicks == nil {
+			e.passedTicks = map[uint64]int{}
+		}
+		e.passedTicks[id] = e.stalledTicks
+	}
+}
+
+// GiveUpLeadership is HandOverLeadership for a leader that may be too slow to bring its successor up to date. It then resigns.
+func (r *Replica) GiveUpLeadership(excludedIDs ...uint64) {
+	if r.HandOverLeadership(excludedIDs...) && r.election.resignTick == 0 {
+		r.election.resignTick = r.tick + resignTicks
+	}
+}
+
+// checkHandover resigns only if the other voters can elect a leader without this one, whose log is the longest.
+func (r *Replica) checkHandover() {
+	e := &r.election
+	if r.drainRaft(); e.resignTick == 0 || r.tick < e.resignTick {
+		return
+	}
+	e.resignTick = 0
+	voterIDs := r.buildConfState(r.applied).GetVoters()
+	quorum := len(voterIDs)/2 + 1
+	if len(slices.DeleteFunc(voterIDs, func(id uint64) bool { return id == r.id || !r.isActive(id) || r.isDemoted(id) })) >= quorum {
+		r.resign()
+		e.campaignTicks = abstainTicks
 	}
 }
 
@@ -235,7 +298,7 @@ func (r *Replica) HandOverLeadership(excludedIDs ...uint64) bool {
 	}
 	var bestID, bestScore uint64
 	r.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
-		if id == r.id || kind == raft.ProgressTypeLearner || !r.isActive(id) || slices.Contains(excludedIDs, id) {
+		if id == r.id || kind == raft.ProgressTypeLearner || !r.isActive(id) || r.isDemoted(id) || slices.Contains(excludedIDs, id) {
 			return
 		}
 		// A member that was just stopped still counts as active, so recent silence lowers the score.

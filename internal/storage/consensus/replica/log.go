@@ -39,6 +39,7 @@ type raftLog struct {
 	compacted, last    *pb.LogPosition
 	tail               []*raftpb.Entry // ends at last
 	tailBytes          int
+	isIncomplete       bool // see pb.LogState
 
 	pending       []*Write
 	unsyncedBytes int
@@ -54,6 +55,7 @@ func openLog(disk EntryReader, state *pb.LogState, applied *pb.LogPosition) (*ra
 		commit: max(state.GetCommit(), applied.GetIndex()), compacted: state.GetCompacted(), last: state.GetLast(),
 		checkpoints: []uint64{applied.GetIndex()},
 	}
+	l.isIncomplete = state.GetIsIncomplete() || l.last.GetIndex() == 0 || applied.GetIndex() < l.compacted.GetIndex()
 	if index := applied.GetIndex(); index < l.compacted.GetIndex() || index > l.last.GetIndex() {
 		l.reset(applied)
 	} else if term, err := l.Term(index); err != nil {
@@ -92,7 +94,9 @@ func (l *raftLog) appendEntries(entries []*raftpb.Entry) {
 }
 
 func (l *raftLog) addPending(write *Write) {
-	write.State = &pb.LogState{Version: FormatVersion, Term: l.term, Vote: l.vote, Commit: l.commit, Compacted: l.compacted, Last: l.last}
+	write.State = &pb.LogState{
+		Version: FormatVersion, Term: l.term, Vote: l.vote, Commit: l.commit, Compacted: l.compacted, Last: l.last, IsIncomplete: l.isIncomplete,
+	}
 	for _, entry := range write.Entries {
 		write.byteCount += getEntrySize(entry)
 	}

@@ -86,7 +86,7 @@ func (r *Replica) findLostMember() *pb.Member {
 // removeLostMember brings the replicated membership in line with the operator's override.
 func (r *Replica) removeLostMember() {
 	if member := r.findLostMember(); member != nil {
-		change := &pb.MembershipChange{Kind: pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_REMOVE_LOST, Member: member}
+		change := &pb.MembershipChange{Kind: pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_REMOVE_LOST, Member: member, Nonce: r.bootID}
 		_, _ = r.ProposeChange(change) // repeated on a later tick
 	}
 }
@@ -145,9 +145,7 @@ func (r *Replica) setApplied(applied *pb.AppliedState) {
 	r.drainRaft()
 	before, after := r.applied.GetConfiguration(), applied.GetConfiguration()
 	r.applied = applied
-	r.promotions = slices.DeleteFunc(r.promotions, func(promotion *pb.PendingPromotion) bool {
-		return promotion.GetIndex() <= applied.GetPosition().GetIndex()
-	})
+	r.changes = slices.DeleteFunc(r.changes, func(change pendingChange) bool { return change.index <= applied.GetPosition().GetIndex() })
 	if before == after {
 		return
 	}
@@ -208,21 +206,29 @@ func (r *Replica) commitKnownConfiguration() {
 	}
 }
 
-// trackPromotions records the promotions among entries, which replace any at their indexes.
-func (r *Replica) trackPromotions(entries []*raftpb.Entry) {
+// pendingChange is a membership change in the log that is not applied.
+type pendingChange struct {
+	*pb.MembershipChange
+	index uint64
+}
+
+// trackChanges records the membership changes among entries, which replace any at their indexes.
+func (r *Replica) trackChanges(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	r.promotions = slices.DeleteFunc(r.promotions, func(promotion *pb.PendingPromotion) bool {
-		return promotion.GetIndex() >= entries[0].GetIndex()
-	})
+	r.changes = slices.DeleteFunc(r.changes, func(change pendingChange) bool { return change.index >= entries[0].GetIndex() })
 	for _, entry := range entries {
-		if entry.GetType() != raftpb.EntryConfChange {
-			continue
-		}
-		// An entry that does not decode stops the node when it is applied.
-		if _, change, _ := decodeEntry(entry); change.GetKind() == pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_PROMOTE && change.GetMember().GetAddress() != "" {
-			r.promotions = append(r.promotions, &pb.PendingPromotion{Index: entry.GetIndex(), Member: change.GetMember()})
+		if entry.GetType() == raftpb.EntryConfChange {
+			_, change, _ := decodeEntry(entry) // An entry that does not decode stops the node when it is applied.
+			r.changes = append(r.changes, pendingChange{change, entry.GetIndex()})
 		}
 	}
+}
+
+func (r *Replica) listPendingChanges() (changes []*pb.PendingChange) {
+	for _, change := range r.changes {
+		changes = append(changes, &pb.PendingChange{Index: change.index, Kind: change.GetKind(), MemberId: change.GetMember().GetId()})
+	}
+	return changes
 }

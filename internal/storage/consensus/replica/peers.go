@@ -18,6 +18,9 @@ type peer struct {
 	acknowledgedIndex uint64 // in its last response to an append
 	isInQuorum        bool   // it had acknowledged the commit index when that last advanced
 	checkpointMatch   uint64 // its match index at the leader's previous checkpoint
+	unresponsiveTicks uint64 // for which this member has led since the peer's last message
+	fenceNonce        uint64 // nonzero while its term is fenced: see partialpoll.go
+	partialPollNonce  uint64 // of its last poll that made this member fence others
 }
 
 func (r *Replica) getPeer(id uint64) *peer {
@@ -52,6 +55,7 @@ func (r *Replica) authenticateBoot(message Message) bool {
 		r.sendChallenge(message.From) // it also shows the sender this member's boot
 		return false
 	}
+	sender.unresponsiveTicks = 0
 	return !isHandshake
 }
 
@@ -64,6 +68,9 @@ func (r *Replica) sendChallenge(to uint64) {
 
 // send transmits message, or drops it and starts a handshake if the receiver's boot is unknown.
 func (r *Replica) send(message Message) {
+	if r.isReplicationToDemoted(message) {
+		return
+	}
 	if r.getPeer(message.To).bootID == 0 {
 		r.sendChallenge(message.To)
 	} else {

@@ -12,6 +12,8 @@ import (
 const (
 	pollTicks    = 2
 	waitLogTicks = 200
+	// A voter that has not answered a poll after pollWaitTicks is reported as awaited, or omitted if maxStaleDisks allows that.
+	pollWaitTicks = 40
 )
 
 // recovery implements I8. A member cannot tell an intact disk from an old copy, so after every boot
@@ -19,7 +21,8 @@ const (
 // boot promised, in one of two ways:
 //
 //   - (a) the other members commit its boot ID, and the leader reports its term and applied position;
-//   - (b) every other voter answers a poll, and T and P are the highest of the answers.
+//   - (b) every other voter answers a poll, and T and P are the highest of the answers. demotion.go
+//     and partialpoll.go have the two exceptions to "every".
 //
 // It then starts in a term above T, so it never votes twice in a term, never follows a deposed
 // leader, and forces an election that resets the leader's record of its log. Until it applies an
@@ -29,8 +32,14 @@ type recovery struct {
 	fence      *pb.LogPosition // P
 	isCaughtUp bool
 
-	nonce   uint64
-	reports map[uint64]*pb.RecoveryReport // answers to nonce, by member
+	nonce      uint64
+	pollTick   uint64                        // when nonce was drawn
+	reports    map[uint64]*pb.RecoveryReport // answers to nonce, by member
+	omittedIDs []uint64                      // see pb.RecoveryPoll
+
+	// awaitedIDs has the voters for which this member, or one that polls it, waited at awaitedTick.
+	awaitedIDs  []uint64
+	awaitedTick uint64
 }
 
 // isFenced also holds from an override until the lost members are removed: a majority of the
@@ -50,12 +59,16 @@ func (r *Replica) checkRecovered() {
 	term := min(r.applied.GetPosition().GetTerm(), r.log.durable.GetTerm())
 	if r.raft != nil && !r.recovery.isCaughtUp && term > r.recovery.term {
 		r.recovery.isCaughtUp = true
+		if r.log.isIncomplete {
+			r.log.isIncomplete = false
+			r.enqueueWrite(&Write{})
+		}
 		r.logger.Info("caught up with the log", "term", r.log.term, "index", r.applied.GetPosition().GetIndex())
 	}
 }
 
 func (r *Replica) startPoll() {
-	r.recovery.nonce = r.random.Uint64() | 1
+	r.recovery.nonce, r.recovery.pollTick, r.recovery.omittedIDs = r.random.Uint64()|1, r.tick, nil
 	r.recovery.reports = map[uint64]*pb.RecoveryReport{}
 }
 
@@ -70,7 +83,7 @@ func (r *Replica) needsPoll() bool {
 func (r *Replica) listPolledMembers() (possibleIDs, certainIDs []uint64) {
 	configuration := r.known.GetConfiguration()
 	for _, member := range configuration.GetMembership().GetMembers() {
-		if isVoter(member) {
+		if isVoter(member) && !r.isExemptFromPolls(member.GetId()) {
 			certainIDs = append(certainIDs, member.GetId())
 		}
 	}
@@ -99,11 +112,51 @@ func (r *Replica) listPolledMembers() (possibleIDs, certainIDs []uint64) {
 }
 
 func (r *Replica) listPromotions() (promotions []*pb.PendingPromotion) {
-	for _, promotion := range r.promotions {
-		index := promotion.GetIndex()
-		promotions = append(promotions, &pb.PendingPromotion{Index: index, Member: promotion.GetMember(), IsCommitted: index <= r.log.commit})
+	for _, change := range r.changes {
+		if change.GetKind() == pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_PROMOTE && change.GetMember().GetAddress() != "" {
+			promotions = append(promotions, &pb.PendingPromotion{Index: change.index, Member: change.GetMember(), IsCommitted: change.index <= r.log.commit})
+		}
 	}
 	return promotions
+}
+
+// hasReportedChange reports whether this log or that of a member that has answered has a change of kind for id after the known configuration.
+func (r *Replica) hasReportedChange(kind pb.MembershipChangeKind, id uint64) bool {
+	changes := r.listPendingChanges()
+	for _, report := range r.recovery.reports {
+		changes = append(changes, report.GetPendingChanges()...)
+	}
+	return slices.ContainsFunc(changes, func(change *pb.PendingChange) bool {
+		return change.GetKind() == kind && change.GetMemberId() == id && change.GetIndex() > r.known.GetConfiguration().GetPosition().GetIndex()
+	})
+}
+
+// listUnansweredMembers returns the polled members that have not answered.
+func (r *Replica) listUnansweredMembers() []uint64 {
+	possibleIDs, _ := r.listPolledMembers()
+	return slices.DeleteFunc(possibleIDs, func(id uint64) bool { return r.recovery.reports[id] != nil })
+}
+
+// ListAwaitedMembers returns the voters without which this member, or one that polls it, cannot start. It is empty while there is a leader.
+func (r *Replica) ListAwaitedMembers() []uint64 {
+	if r.leaderID != 0 || r.tick >= r.recovery.awaitedTick+pollWaitTicks {
+		return nil
+	}
+	return r.recovery.awaitedIDs
+}
+
+// listOwnAwaitedMembers is ListAwaitedMembers without those of other members.
+func (r *Replica) listOwnAwaitedMembers() []uint64 {
+	if r.raft != nil || r.tick < r.recovery.pollTick+pollWaitTicks {
+		return nil
+	}
+	return r.listUnansweredMembers()
+}
+
+func (r *Replica) recordAwaitedMembers(ids []uint64) {
+	if len(ids) > 0 {
+		r.recovery.awaitedIDs, r.recovery.awaitedTick = ids, r.tick
+	}
 }
 
 func (r *Replica) tickRecovery() {
@@ -121,24 +174,36 @@ func (r *Replica) tickRecovery() {
 		return
 	}
 	r.finishPoll()
-	var silentIDs []uint64
+	r.startPartialPoll()
 	possibleIDs, _ := r.listPolledMembers()
 	for _, id := range possibleIDs {
 		r.sendPoll(id) // also to those that answered: one of them may have become the leader
-		if r.recovery.reports[id] == nil {
-			silentIDs = append(silentIDs, id)
-		}
 	}
+	r.recordAwaitedMembers(r.listOwnAwaitedMembers())
 	if r.raft == nil && r.tick%waitLogTicks == waitLogTicks-1 {
-		r.logger.Warn("recovery needs a running majority or an answer from every voter", "silent_member_ids", silentIDs)
+		r.logger.Warn("recovery needs a running majority or an answer from every voter", "silent_member_ids", r.listUnansweredMembers())
 	}
 }
 
 func (r *Replica) sendPoll(to uint64) {
 	if r.isFenced() || !r.isBootRecorded() {
-		poll := &pb.RecoveryPoll{Nonce: r.recovery.nonce, Known: r.known}
+		poll := &pb.RecoveryPoll{Nonce: r.recovery.nonce, Known: r.known, AwaitedIds: r.listOwnAwaitedMembers(), OmittedIds: r.recovery.omittedIDs}
 		r.send(Message{To: to, Control: &pb.ConsensusControl{Kind: &pb.ConsensusControl_Poll{Poll: poll}}})
 	}
+}
+
+// requestReport sends a poll that is no part of this member's recovery.
+func (r *Replica) requestReport(to, nonce uint64) {
+	r.send(Message{To: to, Control: &pb.ConsensusControl{Kind: &pb.ConsensusControl_Poll{Poll: &pb.RecoveryPoll{Nonce: nonce, Known: r.known}}}})
+}
+
+func (r *Replica) handlePoll(from uint64, poll *pb.RecoveryPoll) {
+	r.mergeKnown(poll.GetKnown())
+	if r.raft != nil && !slices.Contains(poll.GetAwaitedIds(), r.id) {
+		r.recordAwaitedMembers(poll.GetAwaitedIds())
+	}
+	r.fenceOmittedMembers(from, poll)
+	r.sendReport(from, poll.GetNonce())
 }
 
 // sendReport includes a term and entries that are not durable yet, since others may have seen them.
@@ -148,6 +213,8 @@ func (r *Replica) sendReport(to, nonce uint64) {
 		Nonce: nonce, Term: r.log.term, Last: r.log.last, Applied: r.applied.GetPosition(), Known: r.known,
 		Promotions: r.listPromotions(), IsLeader: r.isLeader,
 		RecordedBootId: findMember(r.applied.GetConfiguration(), to).GetBootId(),
+		PendingChanges: r.listPendingChanges(), Vote: new(r.log.vote), HasLeader: r.leaderID != 0,
+		IsLogIncomplete: r.log.isIncomplete, MaxStaleDisks: r.maxStaleDisks,
 	}}}})
 }
 
@@ -156,6 +223,8 @@ func (r *Replica) handleReport(from uint64, report *pb.RecoveryReport) {
 	if r.isLost(r.id) || r.isLost(from) {
 		return
 	}
+	r.endTermFence(from, report)
+	r.recordAppliedIndex(from, report.GetApplied().GetIndex())
 	if report.GetIsLeader() && report.GetRecordedBootId() != r.bootID {
 		request := &pb.ConsensusControl_RejoinPreviousBootId{RejoinPreviousBootId: report.GetRecordedBootId()}
 		r.send(Message{To: from, Control: &pb.ConsensusControl{Kind: request}})
@@ -169,10 +238,14 @@ func (r *Replica) handleReport(from uint64, report *pb.RecoveryReport) {
 	}
 }
 
-// finishPoll applies rule (b) if every polled member has answered.
+// finishPoll applies rule (b) if every polled member has answered or can be omitted.
 func (r *Replica) finishPoll() {
 	if r.known.GetConfiguration().GetPosition().GetIndex() == 0 {
 		return // the configured membership is only a list of addresses to ask
+	}
+	unansweredIDs := r.listUnansweredMembers()
+	if len(unansweredIDs) > 0 && !r.canFinishPartialPoll(unansweredIDs) {
+		return
 	}
 	var term uint64
 	var position *pb.LogPosition
@@ -180,9 +253,6 @@ func (r *Replica) finishPoll() {
 	possibleIDs, certainIDs := r.listPolledMembers()
 	for _, id := range possibleIDs {
 		report := r.recovery.reports[id]
-		if report == nil {
-			return
-		}
 		term, hasLeader = max(term, report.GetTerm()), hasLeader || report.GetIsLeader()
 		// A member that may still be a learner cannot campaign, so nobody might ever reach its position.
 		// Without it, a majority of one more voter still includes a certain voter that kept its data.
@@ -190,12 +260,15 @@ func (r *Replica) finishPoll() {
 			position = report.GetLast()
 		}
 	}
-	if r.hasEmptyMajority(certainIDs) {
+	if len(unansweredIDs) == 0 && r.hasEmptyMajority(certainIDs) {
 		if r.tick%waitLogTicks == 1 {
 			r.logger.Error("this node has no data, and a majority of the voters has no log, so commits may be lost; " +
 				"stop the nodes that report this, and name them in 'cluster declare-lost' on one that has its log")
 		}
 		return
+	}
+	if len(unansweredIDs) > 0 && r.raft == nil {
+		r.logger.Warn("starting without every voter, as --max-stale-disks allows", "omitted_member_ids", unansweredIDs)
 	}
 	r.setFence(term, position, hasLeader)
 }

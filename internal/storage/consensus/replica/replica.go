@@ -50,6 +50,11 @@ type Options struct {
 	Known   *pb.KnownConfiguration
 	// HasPacks says that the member stores data outside its log and state.
 	HasPacks bool
+	// MaxStaleDisks is the number of members that may have an older disk after a majority has stopped. nil stands for f.
+	MaxStaleDisks *uint32
+	// CheckOldEntries is set if other members may be unable to apply the entries that led to Applied. New then truncates those,
+	// so that such members get a snapshot, and passes it the unapplied ones in order.
+	CheckOldEntries func([]*raftpb.Entry) error
 	// IsElectionPaused is nil except in tests. While it is set, the member does not campaign, and no timer ends its leadership.
 	IsElectionPaused *atomic.Bool
 }
@@ -109,6 +114,8 @@ type Replica struct {
 	limits     Limits
 	hasPacks   bool
 
+	maxStaleDisks    *uint32
+	demotionTicks    uint64 // 0 disables demotions
 	isElectionPaused *atomic.Bool
 
 	raft     *raft.RawNode // nil until recovery permits Raft to start
@@ -119,14 +126,14 @@ type Replica struct {
 	isLeader bool
 	tick     uint64
 
-	peers      map[uint64]*peer
-	addresses  map[uint64]string // of members that the known configuration lacks
-	promotions []*pb.PendingPromotion
-	recovery   recovery
-	election   election
-	reads      reads
-	snapshot   snapshotTransfer
-	withheld   withheldAppends
+	peers     map[uint64]*peer
+	addresses map[uint64]string // of members that the known configuration lacks
+	changes   []pendingChange
+	recovery  recovery
+	election  election
+	reads     reads
+	snapshot  snapshotTransfer
+	withheld  withheldAppends
 
 	output Output
 }
@@ -136,19 +143,27 @@ func New(options Options) (*Replica, error) {
 	r := &Replica{
 		id: options.ID, bootID: options.BootID, random: options.Random, logger: options.Logger,
 		limits: options.Limits, applied: options.Applied, known: options.Known, hasPacks: options.HasPacks,
-		isElectionPaused: cmp.Or(options.IsElectionPaused, new(atomic.Bool)),
-		peers:            map[uint64]*peer{}, addresses: map[uint64]string{},
+		isElectionPaused: cmp.Or(options.IsElectionPaused, new(atomic.Bool)), maxStaleDisks: options.MaxStaleDisks,
+		peers: map[uint64]*peer{}, addresses: map[uint64]string{},
 	}
 	var err error
 	if r.log, err = openLog(options.Disk, options.Log, options.Applied.GetPosition()); err != nil {
 		return nil, err
+	}
+	if options.CheckOldEntries != nil {
+		r.log.compacted = r.applied.GetPosition()
 	}
 	for next := r.applied.GetPosition().GetIndex() + 1; next <= r.log.last.GetIndex(); {
 		entries, err := r.log.Entries(next, r.log.last.GetIndex()+1, r.limits.ApplyBytes)
 		if err != nil {
 			return nil, fmt.Errorf("read the log at index %d: %w", next, err)
 		}
-		r.trackPromotions(entries)
+		if options.CheckOldEntries != nil {
+			if err := options.CheckOldEntries(entries); err != nil {
+				return nil, err
+			}
+		}
+		r.trackChanges(entries)
 		next += uint64(len(entries))
 	}
 	r.mergeKnown(&pb.KnownConfiguration{Configuration: r.applied.GetConfiguration()})
@@ -167,6 +182,8 @@ func (r *Replica) Tick() {
 	}
 	r.tickElection()
 	r.tickSnapshot()
+	r.tickDemotion()
+	r.tickOmitted()
 	if r.isLeader && r.tick%retryTicks == 0 {
 		r.removeLostMember()
 	}
@@ -189,8 +206,7 @@ func (r *Replica) Step(message Message) {
 	}
 	switch kind := message.Control.GetKind().(type) {
 	case *pb.ConsensusControl_Poll:
-		r.mergeKnown(kind.Poll.GetKnown())
-		r.sendReport(message.From, kind.Poll.GetNonce())
+		r.handlePoll(message.From, kind.Poll)
 	case *pb.ConsensusControl_Report:
 		r.handleReport(message.From, kind.Report)
 	case *pb.ConsensusControl_RejoinPreviousBootId:
@@ -216,7 +232,13 @@ func (r *Replica) stepRaft(message *raftpb.Message) {
 	if (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && message.GetTerm() == r.election.resignedTerm {
 		return // the resignation overtook it
 	}
+	if r.isFromOmittedTerm(message) {
+		return
+	}
 	r.observeMessage(message)
+	if r.isUncountedResponse(message) {
+		return
+	}
 	if kind == raftpb.MsgReadIndex {
 		r.drainRaft()
 		r.sendWithheld(from)
@@ -312,6 +334,10 @@ func (r *Replica) drainRaft() {
 			r.observeLeader(ready.Lead, ready.RaftState == raft.StateLeader)
 		}
 		r.confirmReads(ready.ReadStates)
+		if !raft.IsEmptySnap(ready.Snapshot) {
+			r.changes = nil
+		}
+		r.trackChanges(ready.Entries) // before they are sent: see demotion.go
 		for _, message := range ready.Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
@@ -332,7 +358,7 @@ func (r *Replica) appendToLog(ready raft.Ready, responses []*raftpb.Message) {
 	write := &Write{Entries: ready.Entries, InstallSnapshot: !raft.IsEmptySnap(ready.Snapshot)}
 	if write.InstallSnapshot {
 		r.log.reset(r.snapshot.fetched.GetPosition())
-		r.promotions, r.snapshot.phase = nil, snapshotInstalling
+		r.snapshot.phase = snapshotInstalling
 	}
 	if state := ready.HardState; !raft.IsEmptyHardState(state) {
 		if state.GetCommit() > r.log.commit {
@@ -341,7 +367,6 @@ func (r *Replica) appendToLog(ready raft.Ready, responses []*raftpb.Message) {
 		r.log.term, r.log.vote, r.log.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
 	r.log.appendEntries(ready.Entries)
-	r.trackPromotions(ready.Entries)
 	if ready.MustSync || write.InstallSnapshot { // a new commit index alone waits for the next write
 		r.enqueueWrite(write)
 	}

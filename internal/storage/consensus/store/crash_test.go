@@ -19,6 +19,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
 	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/test/integration"
 )
 
 func openStore(t testing.TB, fs vfs.FS, directory string) *Store {
@@ -112,6 +113,7 @@ func (fs guardedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWrit
 // TestCrashAtEveryWrite crashes before each mutating I/O, once dropping all unsynced data and once
 // a random half of it.
 func TestCrashAtEveryWrite(t *testing.T) {
+	integration.RequireTag(t)
 	const snapshotIndex = 40
 	source := openStore(t, vfs.NewMem(), "source")
 	t.Cleanup(func() { require.NoError(t, source.Close()) })

@@ -7,6 +7,7 @@ const maxUnflushedDeletions = 1 << 14
 
 // A deletionFlusher flushes a database after maxUnflushedDeletions point deletions. It belongs to the database's writer.
 type deletionFlusher struct {
+	isShortLived  func(key []byte) bool
 	deletionCount int
 	// flushed is closed when the last flush that flushIfDue started has ended.
 	flushed <-chan struct{}
@@ -15,11 +16,11 @@ type deletionFlusher struct {
 func (f *deletionFlusher) countDeletions(batch *pebble.Batch) error {
 	reader := batch.Reader()
 	for {
-		kind, _, _, ok, err := reader.Next()
+		kind, key, _, ok, err := reader.Next()
 		if !ok {
 			return err
 		}
-		if kind == pebble.InternalKeyKindDelete {
+		if kind == pebble.InternalKeyKindDelete && (f.isShortLived == nil || !f.isShortLived(key)) {
 			f.deletionCount++
 		}
 	}

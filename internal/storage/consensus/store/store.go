@@ -45,6 +45,8 @@ type Options struct {
 	FS         vfs.FS
 	Directory  string
 	CacheBytes int64 // the state's block cache, which is allocated as it fills
+	// IsShortLived, if not nil, selects the keys whose deletions start no flush, because no hot path iterates over many of them.
+	IsShortLived func(key []byte) bool
 	// OnFailure receives errors of background work. The node must then stop.
 	OnFailure func(error)
 }
@@ -66,6 +68,7 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	fs := options.FS
 	s := &Store{fs: fs, directory: fs.PathJoin(options.Directory, databasesName), onFailure: options.OnFailure}
+	s.deletions.isShortLived = options.IsShortLived
 	err := ErrCorrupt
 	if _, statErr := fs.Stat(fs.PathJoin(s.directory, corruptionMarkerName)); statErr != nil {
 		err = s.openDatabases(options)
@@ -118,8 +121,8 @@ func (s *Store) openDatabases(options Options) (err error) {
 	s.stateOptions.DisableWAL = true
 	s.stateOptions.MemTableSize = 64 << 20
 	s.stateOptions.CacheSize = options.CacheBytes
-	s.stateOptions.LBaseMaxBytes = 256 << 20
-	s.stateOptions.L0CompactionThreshold = 2
+	// Each flush spans the whole key space, so a compaction of level 0 rewrites the base level. These settings start one after two flushes.
+	s.stateOptions.LBaseMaxBytes, s.stateOptions.L0CompactionThreshold = 64<<20, 4
 	s.stateOptions.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
 	s.stateOptions.Experimental.DisableIngestAsFlushable = func() bool { return true } // it relies on a write-ahead log
 	s.stateOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })

@@ -23,6 +23,7 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/packclient"
 	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -66,6 +67,9 @@ func Start(t testing.TB, nodeCount int, config packstore.Config) *Cluster {
 		require.NoError(t, database.Close())
 	})
 	c.membership.Store(&pb.Membership{})
+	raise := &pb.RaiseFormatVersion{Version: format.NewestStateVersion, DigestKey: manifest.NewDigestKey()[:]}
+	_, err = c.Submit(t.Context(), &pb.Command{Operation: &pb.Command_RaiseFormatVersion{RaiseFormatVersion: raise}})
+	require.NoError(t, err)
 	for range nodeCount {
 		c.AddNode(pb.MemberStatus_MEMBER_STATUS_VOTER)
 	}

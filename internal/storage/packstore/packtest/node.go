@@ -2,8 +2,10 @@ package packtest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"net/http"
 	"strings"
@@ -168,8 +170,14 @@ func (n *Node) FlipBit(fraction float64) {
 		if size == 0 { // An upload has only just created it.
 			continue
 		}
-		file, err := n.Disk.OpenReadWrite(n.Disk.PathJoin(packDirectory, name), vfs.WriteCategoryUnspecified)
+		// Opening name itself would create it, if the node has removed it since the listing.
+		const link = "flipped"
+		if err := n.Disk.Link(n.Disk.PathJoin(packDirectory, name), link); errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		file, err := n.Disk.OpenReadWrite(link, vfs.WriteCategoryUnspecified)
 		require.NoError(n.t, err)
+		require.NoError(n.t, n.Disk.Remove(link))
 		data, offset := []byte{0}, int64(fraction*float64(size-1))
 		_, err = file.ReadAt(data, offset)
 		require.NoError(n.t, err)

@@ -38,9 +38,16 @@ type Cluster struct {
 	DB         *pebble.DB
 	Machine    *state.Machine
 	Membership *pb.Membership
+	// Log has the entries that ApplyEncoded has applied.
+	Log [][]byte
 	// Intercept, if set, runs before each Submit, ReadState, ReadChunks and Upload, and its error fails the call.
 	// Its argument is the name of the call, or for Submit that of the operation. It is unset while it runs.
 	Intercept func(step string) error
+
+	// release is nil unless the active version is one that the release has.
+	release *releaseMachine
+
+	deltaCache *state.DeltaCache
 
 	mutex sync.Mutex
 	index uint64
@@ -59,26 +66,35 @@ func (quietLogger) Infof(string, ...any) {}
 
 // New returns an empty cluster at the newest format version, which is closed with the test.
 func New(t testing.TB) *Cluster {
-	c := NewAtVersion1(t)
+	c := newEmpty(t)
+	c.RaiseFormatVersion()
+	return c
+}
+
+// NewInCell is New for the cell with this index.
+func NewInCell(t testing.TB, cell int) *Cluster {
+	c := newEmpty(t)
+	c.Membership.ClusterId = format.NewClusterID("test", cell)
 	c.RaiseFormatVersion()
 	return c
 }
 
 // RaiseFormatVersion activates the newest format version.
-func (c *Cluster) RaiseFormatVersion() {
-	raise := &pb.RaiseFormatVersion{Version: format.NewestStateVersion, DigestKey: DigestKey[:]}
+func (c *Cluster) RaiseFormatVersion() { c.raiseFormatVersion(format.NewestStateVersion) }
+
+func (c *Cluster) raiseFormatVersion(version format.StateVersion) {
+	raise := &pb.RaiseFormatVersion{Version: version, DigestKey: DigestKey[:]}
 	for _, member := range c.Membership.Members {
 		raise.PolledMemberIds = append(raise.PolledMemberIds, member.Id)
 	}
 	c.Accept(NewCommand(raise))
 }
 
-// NewAtVersion1 is New for a cluster in which a member may still have an older build.
-func NewAtVersion1(t testing.TB) *Cluster {
+func newEmpty(t testing.TB) *Cluster {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
-	c := &Cluster{T: t, DB: db, Machine: state.NewMachine(), Membership: &pb.Membership{}, packs: map[string]storedPack{}}
+	c := &Cluster{deltaCache: state.NewDeltaCache(), T: t, DB: db, Machine: state.NewMachine(), Membership: &pb.Membership{}, packs: map[string]storedPack{}}
 	for nodeID := range uint64(3) {
 		c.Membership.Members = append(c.Membership.Members, &pb.Member{Id: nodeID + 1, BootId: 1})
 	}
@@ -100,11 +116,9 @@ func (c *Cluster) ApplyEncoded(encoded []byte) *pb.Result {
 	defer c.mutex.Unlock()
 	batch := c.DB.NewIndexedBatch()
 	defer batch.Close()
-	c.index++
-	value, err := c.Machine.Apply(batch, c.index, c.Membership, encoded)
-	require.NoError(c.T, err)
+	c.index, c.Log = c.index+1, append(c.Log, encoded)
+	result := c.applyToBatch(batch, encoded)
 	require.NoError(c.T, batch.Commit(pebble.NoSync))
-	result := value.(*pb.Result)
 	c.clock = result.Clock
 	return result
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -86,7 +87,7 @@ func (c *Cluster) Create(name string, texts ...string) []byte {
 		}))
 		payload.BatchCount++
 	}
-	c.Accept(NewCommand(&pb.CreateWorkspace{Name: name, WorkspaceId: workspaceID, Payload: payload}))
+	c.Accept(NewCommand(&pb.CreateWorkspace{Name: name, WorkspaceId: workspaceID, Payload: payload, Source: &pb.CreationSource{}}))
 	return workspaceID
 }
 
@@ -120,10 +121,19 @@ func (c *Cluster) Commit(workspace string, delta *pb.Delta) uint64 {
 	return c.Accept(mount.NewCommit(delta)).Generation.Generation
 }
 
-// ReadChanges joins the pages of ReadManifest.
+// ReadChanges joins the pages of ReadManifest, which must be the same through a cache that has seen all earlier calls.
 func (c *Cluster) ReadChanges(workspaceID []byte, from, to uint64) (entries []manifest.Entry, existed []bool, err error) {
 	request := &pb.ReadManifestRequest{WorkspaceId: workspaceID, FromGeneration: from, ToGeneration: to}
-	err = c.GetView().ReadManifest(request, func(page *pb.ManifestPage) error {
+	entries, existed, err = c.joinPages(c.GetView(), request)
+	if from != 0 {
+		cachedEntries, cachedExisted, cachedErr := c.joinPages(c.GetView().UseDeltaCache(c.deltaCache), request)
+		require.Equal(c.T, []any{entries, existed, err}, []any{cachedEntries, cachedExisted, cachedErr})
+	}
+	return entries, existed, err
+}
+
+func (c *Cluster) joinPages(view *state.View, request *pb.ReadManifestRequest) (entries []manifest.Entry, existed []bool, err error) {
+	err = view.ReadManifest(request, func(page *pb.ManifestPage) error {
 		for _, message := range page.Entries {
 			entry, err := manifest.FromProto(message)
 			require.NoError(c.T, err)

@@ -1,0 +1,122 @@
+// The calls whose request is a stream. The server changes nothing without the last message.
+
+import { Socket } from "node:net";
+import { Readable } from "node:stream";
+import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import type { CallOptions, Connection, Service } from "./connection.js";
+import { describeError, SnapwsError } from "./errors.js";
+import { UploadRequestSchema } from "./generated/files_pb.js";
+
+/**
+ * A string is sent as UTF-8. A Blob, such as that of fs.openAsBlob, is streamed, and can be sent again.
+ * An iterable, such as a Node or web stream, can be sent once, and must throw if its producer fails.
+ */
+export type Content = string | Uint8Array | Blob | AsyncIterable<Uint8Array | string>;
+
+export type UploadMessage = MessageInitShape<typeof UploadRequestSchema>;
+
+/** A message, and the content that follows it. */
+export interface UploadPart {
+  message: UploadMessage;
+  content?: Content;
+}
+
+const MESSAGE_BYTES = 256 << 10;
+/** Its bytes are gone after a first upload, so a repeat would commit a truncated file. */
+const consumedStreams = new WeakSet<object>();
+
+export function validateContent(content: unknown, acceptPipe = false): Content {
+  if (typeof content === "string" || content instanceof Uint8Array || content instanceof Blob) {
+    return content;
+  }
+  if (typeof content !== "object" || content === null || !(Symbol.asyncIterator in content)) {
+    throw new SnapwsError("invalid_argument", "content must be a string, a Uint8Array, a Blob or an async iterable");
+  }
+  if (consumedStreams.has(content) || (content instanceof Readable && content.readableEnded)) {
+    throw new SnapwsError("invalid_argument", "content is a stream that has been read: open it again");
+  }
+  if (content instanceof Socket && !acceptPipe) {
+    throw new SnapwsError(
+      "invalid_argument",
+      "content is a pipe, which also ends if its writer fails: pass its bytes, or acceptPipe to commit whatever arrives",
+    );
+  }
+  if (content instanceof Readable) {
+    // Without listeners until its turn, an error would end the process, and the exit of a child would discard its output.
+    content.on("error", () => {}).on("readable", () => {});
+  }
+  return content as Content;
+}
+
+async function* splitContent(content: Content = ""): AsyncGenerator<Uint8Array> {
+  let blocks: AsyncIterable<Uint8Array | string> | (Uint8Array | string)[];
+  if (typeof content === "string" || content instanceof Uint8Array) {
+    blocks = [content];
+  } else if (content instanceof Blob) {
+    blocks = content.stream();
+  } else {
+    consumedStreams.add(content);
+    blocks = content;
+  }
+  for await (const block of blocks) {
+    const bytes = typeof block === "string" ? Buffer.from(block) : block;
+    if (!(bytes instanceof Uint8Array)) {
+      throw new TypeError(`a block of the content is of type ${typeof block}, expected bytes or a string`);
+    }
+    for (let offset = 0; offset < bytes.length; offset += MESSAGE_BYTES) {
+      yield bytes.subarray(offset, offset + MESSAGE_BYTES);
+    }
+  }
+}
+
+/** Only a failure after the last message leaves the outcome unknown. */
+export async function upload<Response>(
+  connection: Connection,
+  selectMethod: (
+    service: Service,
+  ) => (messages: AsyncIterable<UploadMessage>, wireOptions: object) => Promise<Response>,
+  parts: UploadPart[],
+  options: CallOptions,
+): Promise<Response> {
+  try {
+    for (const { message } of parts) {
+      toBinary(UploadRequestSchema, create(UploadRequestSchema, message)); // In the stream, this failure would pass for the transport's.
+    }
+  } catch (cause) {
+    throw new SnapwsError("invalid_argument", `the request is invalid: ${describeError(cause)}`, { cause });
+  }
+  let isComplete = false;
+  let hasEnded = false;
+  let inputError: SnapwsError | undefined;
+  async function* readContent(content?: Content): AsyncGenerator<Uint8Array> {
+    try {
+      yield* splitContent(content);
+    } catch (cause) {
+      inputError = new SnapwsError("invalid_argument", `read the input: ${describeError(cause)}`, { cause });
+      throw inputError;
+    }
+  }
+  async function* generateMessages(): AsyncGenerator<UploadMessage> {
+    for (const { message, content } of parts) {
+      yield message;
+      for await (const data of readContent(content)) {
+        yield { data };
+      }
+    }
+    if (!hasEnded) {
+      isComplete = true;
+      yield { isLast: true };
+    }
+  }
+  try {
+    return await connection.call(
+      options,
+      () => isComplete,
+      (api, wire) => selectMethod(api)(generateMessages(), wire),
+    );
+  } catch (error) {
+    throw inputError ?? error;
+  } finally {
+    hasEnded = true;
+  }
+}

@@ -1,0 +1,86 @@
+package storageclient
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// CheckStop fails as Unavailable unless a majority of the voters keeps serving while the named storage nodes are stopped.
+// That majority then also lets them rejoin (I8). It returns the names of those voters.
+func (c *Client) CheckStop(ctx context.Context, names []string) (remainingNames []string, _ error) {
+	if len(names) == 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "names is empty, expected the names of storage nodes")
+	}
+	status, responses, err := c.pollAllNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return checkStop(status, responses, names)
+}
+
+// checkStop takes one response, or nil, for each node of status.
+func checkStop(status *pb.ClusterStatus, responses []*pb.GetNodeStatusResponse, names []string) (remainingNames []string, _ error) {
+	findNode := func(name string) int {
+		return slices.IndexFunc(status.GetNodes(), func(node *pb.NodeStatus) bool { return node.GetName() == name })
+	}
+	if index := slices.IndexFunc(names, func(name string) bool { return findNode(name) < 0 }); index >= 0 {
+		return nil, apierror.New(apierror.NotFound, "the cluster has no storage node %q", names[index])
+	}
+	if status.GetLeader() == "" {
+		return nil, apierror.New(apierror.Unavailable, "storage is already unavailable: %s", cmp.Or(status.GetProblem(), "no node leads"))
+	}
+	leader := responses[findNode(status.GetLeader())]
+	var reasons, awaitedNames []string
+	voterCount := 0
+	for index, node := range status.GetNodes() {
+		if node.GetMemberStatus() == pb.MemberStatus_MEMBER_STATUS_JOINING {
+			continue
+		}
+		voterCount++
+		if slices.Contains(names, node.GetName()) {
+			continue
+		}
+		if reason := describeUnfitVoter(node, responses[index], leader); reason != "" {
+			reasons = append(reasons, fmt.Sprintf("; %s %s", node.GetName(), reason))
+		} else {
+			remainingNames = append(remainingNames, node.GetName())
+		}
+		if responses[index] == nil && !node.GetIsDemoted() {
+			awaitedNames = append(awaitedNames, node.GetName())
+		}
+	}
+	requiredCount := voterCount/2 + 1
+	if len(remainingNames) >= requiredCount {
+		return remainingNames, nil
+	}
+	outcome := "Service would stop until the restart ends"
+	if len(awaitedNames) > 0 {
+		outcome = "Service would stop, and after the restart it would also wait for " + strings.Join(awaitedNames, " and ")
+	}
+	return nil, apierror.New(apierror.Unavailable, "without %s, %d of the %d voters would serve, and %d are required%s. %s",
+		strings.Join(names, " and "), len(remainingNames), voterCount, requiredCount, strings.Join(reasons, ""), outcome)
+}
+
+// describeUnfitVoter returns "" if node can be part of a quorum that accepts commits.
+func describeUnfitVoter(node *pb.NodeStatus, response, leader *pb.GetNodeStatusResponse) string {
+	isDown := slices.ContainsFunc(leader.GetMembership().GetMembers(), func(member *pb.Member) bool {
+		return member.GetName() == node.GetName() && slices.Contains(leader.GetDownMemberIds(), member.GetId())
+	})
+	switch {
+	case node.GetState() != stateReady:
+		return "is " + node.GetState()
+	case node.GetIsDemoted():
+		return "is demoted"
+	case isDown || response.GetLeaderId() == 0:
+		return "is not connected to the leader"
+	case !response.GetHasFreeSpace():
+		return "has a full disk"
+	}
+	return ""
+}

@@ -1,0 +1,142 @@
+package changeset
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/quillfern/snapws/internal/executor/pathrules"
+	"github.com/quillfern/snapws/internal/format/manifest"
+)
+
+// The kernel reports no lookup. So a read may have passed through every symbolic link that leads to its path, or to a directory above that.
+
+// maxFollowedLinkCount is the kernel's limit for one lookup.
+const maxFollowedLinkCount = 40
+
+// A route is the lookup of a symbolic link: the links that it follows, the first of which is that one, and where it ends.
+type route struct {
+	links  []string
+	target string
+}
+
+// followLink returns false if the link at path leads out of tree, or into a loop.
+func followLink(tree manifest.Tree, path string) (r route, _ bool) {
+	for names := strings.Split(path, "/"); len(names) > 0; {
+		name := names[0]
+		names = names[1:]
+		switch entry := tree.Get(manifest.JoinPath(r.target, name)); {
+		case name == "" || name == ".":
+		case name == "..":
+			if r.target == "" {
+				return r, false
+			}
+			r.target, _ = manifest.SplitPath(r.target)
+		case entry.Kind != manifest.Symlink:
+			r.target = manifest.JoinPath(r.target, name)
+		case strings.HasPrefix(entry.Target, "/") || len(r.links) == maxFollowedLinkCount:
+			return r, false
+		default:
+			r.links, names = append(r.links, entry.Path), append(strings.Split(entry.Target, "/"), names...)
+		}
+	}
+	return r, true
+}
+
+// A ReadFilter selects the reads that some globs track in a tree.
+type ReadFilter struct {
+	matcher        pathrules.Matcher
+	tree           manifest.Tree
+	routesByTarget map[string][]route
+	// isTrackedTarget has the targets of the tracked links.
+	isTrackedTarget map[string]bool
+}
+
+// NewReadFilter examines every entry of tree.
+func NewReadFilter(globs []string, tree manifest.Tree) (ReadFilter, error) {
+	matcher, err := pathrules.NewMatcher(globs)
+	f := ReadFilter{matcher, tree, map[string][]route{}, map[string]bool{}}
+	for entry := range tree.All() {
+		if entry.Kind != manifest.Symlink {
+			continue
+		} else if r, isInside := followLink(tree, entry.Path); isInside {
+			f.routesByTarget[r.target] = append(f.routesByTarget[r.target], r)
+		}
+	}
+	f.selectTargets(f.isTrackedTarget, func(target string) bool {
+		return slices.ContainsFunc(f.routesByTarget[target], func(r route) bool { return f.IsTracked(r.links[0]) })
+	})
+	return f, err
+}
+
+// selectTargets adds to isSelected each target that accept accepts, until that accepts no other.
+func (f ReadFilter) selectTargets(isSelected map[string]bool, accept func(target string) bool) {
+	for round, previousCount := 0, -1; round < maxFollowedLinkCount && len(isSelected) != previousCount; round++ {
+		previousCount = len(isSelected)
+		for target := range f.routesByTarget {
+			if !isSelected[target] && accept(target) {
+				isSelected[target] = true
+			}
+		}
+	}
+}
+
+// IsTracked reports whether a glob matches the path of key, or a path that leads there through symbolic links.
+func (f ReadFilter) IsTracked(key string) bool {
+	path := strings.TrimSuffix(key, "/")
+	if isMatch := f.matcher.Matches(path); isMatch || len(f.routesByTarget) == 0 {
+		return isMatch
+	}
+	for target := path; ; target, _ = manifest.SplitPath(target) {
+		rest := strings.TrimPrefix(path[len(target):], "/")
+		hasMatchingAlias := func(r route) bool { return rest != "" && f.matcher.Matches(manifest.JoinPath(r.links[0], rest)) }
+		if f.isTrackedTarget[target] || slices.ContainsFunc(f.routesByTarget[target], hasMatchingAlias) {
+			return true
+		} else if target == "" {
+			return false
+		}
+	}
+}
+
+// ListLinks returns the symbolic links through which the reads of keys may have passed.
+func (f ReadFilter) ListLinks(keys []string) (links []string) {
+	if len(f.routesByTarget) == 0 {
+		return nil
+	}
+	isReached := map[string]bool{}
+	addReached := func(path string) {
+		for ; !isReached[path]; path, _ = manifest.SplitPath(path) {
+			isReached[path] = true
+		}
+	}
+	for _, key := range keys {
+		addReached(strings.TrimSuffix(key, "/"))
+	}
+	f.selectTargets(map[string]bool{}, func(target string) bool {
+		if !isReached[target] {
+			return false
+		}
+		for _, r := range f.routesByTarget[target] {
+			links = append(links, r.links...)
+			addReached(r.links[0])
+		}
+		return true
+	})
+	return links
+}
+
+// ListIndirectKeys returns what counts as read, beside the matches themselves, if every match does.
+func (f ReadFilter) ListIndirectKeys() []string {
+	if len(f.routesByTarget) == 0 {
+		return nil
+	}
+	var keys []string
+	if f.IsTracked("") {
+		keys = append(keys, "/")
+	}
+	for entry := range f.tree.All() {
+		if key := getEntryKey(entry); f.IsTracked(key) {
+			keys = append(keys, key)
+		}
+	}
+	return slices.DeleteFunc(append(keys, f.ListLinks(keys)...), func(key string) bool { return f.matcher.Matches(strings.TrimSuffix(key, "/")) })
+}

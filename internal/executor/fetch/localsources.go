@@ -1,0 +1,157 @@
+package fetch
+
+import (
+	"slices"
+	"strings"
+	"sync"
+
+	pool "github.com/libp2p/go-buffer-pool"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quillfern/snapws/internal/executor/cache"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/metrics"
+)
+
+// A download first copies the chunks that other cached workspaces have. Each workspace keeps its own copy, so eviction and purges
+// are unaffected. The speed of a read tells a run whether a source has the content, so Sharing bounds the sources. See journal/cache-sharing.md.
+const (
+	// maxKnownSources bounds the workspaces whose names the Fetcher remembers, and maxSourceCount those that one download searches.
+	maxKnownSources, maxSourceCount = 4096, 4
+	copyConcurrency                 = 2
+)
+
+// Sharing says which workspaces a download may copy chunks from.
+type Sharing string
+
+// The values of Sharing. The zero value is ShareNamespace.
+const (
+	ShareNone Sharing = "none"
+	// ShareNamespace selects the workspaces whose names are equal up to the first slash. A name without one has no namespace.
+	ShareNamespace Sharing = "namespace"
+	ShareAll       Sharing = "all"
+)
+
+var sharedBytes = metrics.Factory.NewCounter(prometheus.CounterOpts{
+	Name: "snapws_cache_shared_bytes_total", Help: "Bytes that downloads copied from other cached workspaces.",
+})
+
+// getScope returns a key that is equal for the workspaces that may share, or "" if name shares with none.
+func (s Sharing) getScope(name string) string {
+	namespace, _, hasNamespace := strings.Cut(name, "/")
+	switch {
+	case s == ShareAll:
+		return "/"
+	case s == ShareNone || !hasNamespace:
+		return ""
+	}
+	return namespace
+}
+
+// localSource is a workspace that was opened since the Fetcher's start.
+type localSource struct {
+	scope           string
+	cacheID, forkID id.Workspace
+}
+
+func (f *Fetcher) recordLocalSource(request Request) {
+	if scope := f.config.Sharing.getScope(request.Name); scope != "" {
+		f.localSources.Add(request.WorkspaceID, localSource{scope, request.getCacheID(), request.getKey().ForkID})
+	}
+}
+
+// listLocalSources returns the most recent workspaces of the download's scope, at most one for each other cache.Workspace.
+func (d *download) listLocalSources() (sources []localSource) {
+	f := d.workspace.fetcher
+	if d.scope == "" || d.totalBytes < cache.MinPlannedBytes/2 {
+		return nil
+	}
+	for _, source := range slices.Backward(f.localSources.Values()) {
+		if source.scope != d.scope || source.cacheID == d.workspace.ID() || !f.cache.HasWorkspace(source.cacheID) ||
+			slices.ContainsFunc(sources, func(other localSource) bool { return other.cacheID == source.cacheID }) {
+			continue
+		}
+		if sources = append(sources, source); len(sources) == maxSourceCount {
+			break
+		}
+	}
+	return sources
+}
+
+// startLocalCopies returns once the chunks that local sources have are claimed. They are copied while the rest is downloaded.
+func (d *download) startLocalCopies() {
+	var searches sync.WaitGroup
+	for _, source := range d.listLocalSources() {
+		searches.Go(func() {
+			cached, err := d.workspace.fetcher.cache.Acquire(source.cacheID)
+			if err != nil {
+				return // The chunks are downloaded instead.
+			}
+			positions := d.claimCachedChunks(cached, source.forkID)
+			d.tasks.Go(func() {
+				d.copyChunks(cached, positions)
+				cached.ReleaseUnused()
+				d.mutex.Lock()
+				defer d.mutex.Unlock()
+				d.releaseClaims(positions)
+				d.missCount--
+				d.wake()
+			})
+		})
+	}
+	searches.Wait()
+}
+
+// claimCachedChunks counts as a miss. It searches only the newest manifest of forkID, because cached also has forks of other scopes.
+func (d *download) claimCachedChunks(cached *cache.Workspace, forkID id.Workspace) (positions []int32) {
+	if key := cached.GetNearestKey(cache.TreeKey{ForkID: forkID, Generation: newestGeneration}); key.ForkID == forkID {
+		tree, _ := cached.GetTree(key) // The empty tree has no chunks.
+		required := d.getPositions()
+		for entry := range tree.All() {
+			for _, hash := range entry.Chunks {
+				if position, found := required[hash]; found && cached.HasChunk(hash) {
+					positions = append(positions, position)
+				}
+			}
+		}
+	}
+	slices.Sort(positions)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.missCount++
+	positions = slices.DeleteFunc(slices.Compact(positions), func(position int32) bool { return d.claims[position] != unclaimed })
+	for _, position := range positions {
+		d.claims[position] = claimedByBatch
+	}
+	return positions
+}
+
+// copyChunks skips the chunks that cached cannot verify.
+func (d *download) copyChunks(cached *cache.Workspace, positions []int32) {
+	group, ctx := errgroup.WithContext(d.ctx)
+	group.SetLimit(copyConcurrency)
+	for len(positions) > 0 && ctx.Err() == nil {
+		count, byteCount := 0, 0
+		for ; count < len(positions) && byteCount < batchBytes; count++ {
+			byteCount += d.refs[positions[count]].Size
+		}
+		batch := positions[:count]
+		positions = positions[count:]
+		group.Go(func() error {
+			buffer := pool.Get(byteCount)
+			defer pool.Put(buffer)
+			chunks, free := make([]chunk.Content, 0, len(batch)), buffer
+			for _, position := range batch {
+				ref := d.refs[position]
+				if data, err := cached.ReadChunk(ref.Hash, free[:0:ref.Size]); err == nil {
+					chunks, free = append(chunks, chunk.Content{Hash: ref.Hash, Data: data}), free[ref.Size:]
+				}
+			}
+			sharedBytes.Add(float64(len(buffer) - len(free)))
+			return d.deliver(chunks)
+		})
+	}
+	_ = group.Wait() // deliver has recorded its error.
+}

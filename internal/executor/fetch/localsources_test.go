@@ -1,0 +1,85 @@
+package fetch
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/id"
+)
+
+const sharedFileCount, sharedFileSize = 40, 300_000
+
+// newSiblings returns two unrelated workspaces. The second has the files of the first, and one more.
+func newSiblings(storage *fakeStorage, firstName, secondName string) (first, second Request) {
+	first, second = storage.commit(0, sharedFileCount, sharedFileSize), storage.commit(sharedFileCount, 1, sharedFileSize)
+	first.Name, second.Name, second.WorkspaceID = firstName, secondName, id.New[id.Workspace]()
+	return first, second
+}
+
+func TestDownloadCopiesOnlyFromWorkspacesOfItsScope(t *testing.T) {
+	for _, c := range []struct {
+		sharing               Sharing
+		firstName, secondName string
+		isShared              bool
+	}{
+		{"", "acme/a", "acme/users/b", true},
+		{ShareNamespace, "acme/a", "other/a", false},
+		{ShareNamespace, "acme/a", "acme", false},
+		{ShareNamespace, "a", "b", false},
+		{ShareNone, "acme/a", "acme/b", false},
+		{ShareAll, "acme/a", "b", true},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			storage := newStorage()
+			f := openFetcher(t, storage, Config{Sharing: c.sharing})
+			first, second := newSiblings(storage, c.firstName, c.secondName)
+			require.NoError(t, mountOnce(t.Context(), f, storage, first))
+			storage.sentBytes.Store(0)
+			require.NoError(t, mountOnce(t.Context(), f, storage, second))
+			expectedBytes := sharedFileSize
+			if !c.isShared {
+				expectedBytes += sharedFileCount * sharedFileSize
+			}
+			require.EqualValues(t, expectedBytes, storage.sentBytes.Load())
+		})
+	}
+}
+
+func TestDownloadCopiesNothingOfAForkInAnotherNamespace(t *testing.T) {
+	storage := newStorage()
+	f := openFetcher(t, storage, Config{})
+	root := storage.commit(0, 1, sharedFileSize)
+	fork, reader := newSiblings(storage, "other/fork", "acme/reader")
+	root.Name, fork.RootID, fork.WorkspaceID = "acme/root", root.WorkspaceID, id.New[id.Workspace]()
+	for _, request := range []Request{root, fork} {
+		require.NoError(t, mountOnce(t.Context(), f, storage, request))
+	}
+	storage.sentBytes.Store(0)
+	require.NoError(t, mountOnce(t.Context(), f, storage, reader))
+	require.EqualValues(t, (sharedFileCount+1)*sharedFileSize, storage.sentBytes.Load())
+}
+
+func TestCorruptChunkOfAnotherWorkspaceIsDownloaded(t *testing.T) {
+	storage := newStorage()
+	f := openFetcher(t, storage, Config{})
+	first, second := newSiblings(storage, "acme/a", "acme/b")
+	view, err := f.OpenView(t.Context(), first)
+	require.NoError(t, err)
+	defer view.Release()
+	path, offset, _ := view.LocateChunkFile(view.Tree().Get(getFileName(3)).Chunks[0])
+	segment, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer segment.Close()
+	_, err = segment.WriteAt([]byte("corruption"), offset)
+	require.NoError(t, err)
+	require.NoError(t, mountOnce(t.Context(), f, storage, second))
+}
+
+func TestUnknownSharingIsRejected(t *testing.T) {
+	_, err := Open(Config{Directory: t.TempDir(), Sharing: "tenant"})
+	require.True(t, apierror.HasCode(err, apierror.InvalidArgument), "%v", err)
+}

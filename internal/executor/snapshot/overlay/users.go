@@ -1,0 +1,126 @@
+package overlay
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/snapshot/usage"
+	"github.com/quillfern/snapws/internal/platform/metrics"
+	"github.com/quillfern/snapws/internal/platform/mountrefs"
+)
+
+// A surplus reference can be that of a path lookup or of an exiting namespace, so it is counted again with these delays.
+const minRecountDelay, maxRecountDelay = 200 * time.Microsecond, 16 * time.Millisecond
+
+// pinReferenceCount has the references of the superblock, the pin's mount and the pin's descriptor.
+const pinReferenceCount = 3
+
+var userScansTotal = metrics.Factory.NewCounter(prometheus.CounterOpts{
+	Name: "snapws_overlay_user_scans_total",
+	Help: "Searches of the machine's mounts and processes for the users of an overlay that is to end.",
+})
+
+// getReferenceReader returns nil if the kernel does not permit one.
+var getReferenceReader = sync.OnceValue(func() *mountrefs.Reader {
+	reader, err := mountrefs.Open()
+	if err != nil {
+		slog.Info("each unmount waits for a scan of all processes", "reason", err)
+	}
+	return reader
+})
+
+// checkUnused returns busy while a process or sandbox uses the mount. It scans for users only if the mount may have one.
+// isCounted says that the reference count has ruled them out.
+func (m *mount) checkUnused(path string) (isCounted bool, _ error) {
+	if getReferenceReader() != nil && recountUntil(func() bool { return checkMountUsers(path, m.device) == nil && m.countIdleMounts(path) > 0 }) {
+		return true, nil
+	}
+	return false, scanForUsers(path, m.device, m.pin)
+}
+
+func recountUntil(isDone func() bool) bool {
+	for delay := minRecountDelay; !isDone(); delay *= 2 {
+		if delay > maxRecountDelay {
+			return false
+		}
+		time.Sleep(delay)
+	}
+	return true
+}
+
+// countIdleMounts counts the mount at path and its inherited copies. It returns 0 if anything else refers to the overlay:
+// every user, and every other mount, holds the root directory or a descendant, whichever namespace it is in.
+func (m *mount) countIdleMounts(path string) int {
+	root, ok := openDevice(path, m.device)
+	if !ok {
+		return 0
+	}
+	defer unix.Close(root)
+	if counts, err := m.readCounts(root); err == nil && counts.ReferenceCount == pinReferenceCount+1+counts.CopyCount {
+		return counts.CopyCount
+	}
+	return 0
+}
+
+// hasOnlyPin reports whether no other process can reach the overlay any more.
+func (m *mount) hasOnlyPin() bool {
+	counts, err := m.readCounts(m.pin)
+	return err == nil && counts.ReferenceCount == pinReferenceCount
+}
+
+// readCounts first remounts the overlay, which drops the cached directory entries that nobody uses.
+func (m *mount) readCounts(root int) (mountrefs.Counts, error) {
+	var flags []string
+	if m.isReadOnly { // Without an upper layer, a remount must repeat the flag.
+		flags = []string{"ro"}
+	}
+	if err := reconfigure(m.pin, flags...); err != nil {
+		return mountrefs.Counts{}, err
+	}
+	return getReferenceReader().ReadCounts(root, m.device)
+}
+
+// scanForUsers returns busy while a process or sandbox uses the mount of device at path. pin is the mount's pin, or -1.
+func scanForUsers(path string, device uint64, pin int) error {
+	userScansTotal.Inc()
+	root, ok := openDevice(path, device)
+	if !ok {
+		return usage.CheckDetached(device, path)
+	}
+	err := usage.Check(root, path)
+	unix.Close(root)
+	if err != nil {
+		return err
+	}
+	if err := checkMountUsers(path, device); err != nil {
+		return err
+	}
+	if err := usage.CheckUnlistedMounts(device, pin, path); err != nil {
+		return err
+	}
+	return checkMountUsers(path, device) // A process may have entered during the scan.
+}
+
+// checkMountUsers returns busy if umount(2) would refuse the mount of device at path.
+func checkMountUsers(path string, device uint64) error {
+	target, err := snapshot.OpenTarget(path, snapshot.Credentials{}, false)
+	if err != nil {
+		return err
+	}
+	defer target.Close()
+	if actual, _, err := statRoot(target.Parent, target.Name); err != nil || actual != device {
+		return target.NewMissingError()
+	}
+	// MNT_EXPIRE makes umount(2)'s test for users, but only marks an unused mount. statRoot cleared any earlier mark.
+	if errors.Is(unix.Unmount(snapshot.GetDescriptorPath(target.Parent)+"/"+target.Name, unix.MNT_EXPIRE|unix.UMOUNT_NOFOLLOW), unix.EBUSY) {
+		return apierror.New(apierror.Busy, "%q is in use: a process has a file open or its working directory there, or a file system is mounted inside", path)
+	}
+	return nil
+}

@@ -1,0 +1,213 @@
+package pool
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/platform/btrfs"
+)
+
+const (
+	// The pool leaves a reserve in the data directory. minReserveBytes exceeds the free space below which the executor refuses new work.
+	minReserveBytes, maxReserveBytes = 48 << 20, 2 << 30
+	reserveDivisor                   = 16
+
+	// The default headroom is 1/headroomDivisor of the space that the layers could still get.
+	minDefaultHeadroomBytes, maxDefaultHeadroomBytes = 256 << 20, 16 << 30
+	headroomDivisor                                  = 16
+	// minHeadroomBytes applies also if the cache then gets less than half of the space, and minClosedHeadroomBytes after Pool.Close.
+	minHeadroomBytes, minClosedHeadroomBytes = 64 << 20, 1 << 30
+	sizeStep                                 = 16 << 20
+
+	// maxWriteRate, in bytes a second, sets how often the headroom is checked.
+	maxWriteRate                       = 16 << 30
+	minCheckInterval, maxCheckInterval = 10 * time.Millisecond, time.Second
+)
+
+func getReserveBytes(space snapshot.DiskSpace) int64 {
+	return min(max(space.TotalBytes/reserveDivisor, minReserveBytes), maxReserveBytes)
+}
+
+// computeSize returns the size that an image should have, given the space of the data directory. headroomBytes is Options.HeadroomBytes.
+// The result is usage.TotalBytes while the image has between 3/4 and 3/2 of its headroom. With isClosing, it is never less.
+func computeSize(usage btrfs.DeviceUsage, space snapshot.DiskSpace, headroomBytes int64, isClosing bool) int64 {
+	unassignedBytes := usage.TotalBytes - usage.AssignedBytes
+	availableBytes := max(unassignedBytes+space.FreeBytes-getReserveBytes(space), 0)
+	headroomBytes = cmp.Or(headroomBytes, min(max(availableBytes/headroomDivisor, minDefaultHeadroomBytes), maxDefaultHeadroomBytes))
+	// A block group takes up to a tenth of the image at once. Half of what is available stays for the cache.
+	headroomBytes = max(min(max(headroomBytes, usage.AssignedBytes/2), availableBytes/2), minHeadroomBytes)
+	if isClosing {
+		headroomBytes = max(headroomBytes, minClosedHeadroomBytes)
+	}
+	size := roundSize(usage.AssignedBytes + min(headroomBytes, availableBytes))
+	mustGrow := unassignedBytes < headroomBytes*3/4 && size > usage.TotalBytes && size <= usage.AssignedBytes+availableBytes
+	if mustGrow {
+		return size
+	} else if unassignedBytes > headroomBytes*3/2 && !isClosing {
+		return min(roundSize(usage.AssignedBytes+headroomBytes), usage.TotalBytes)
+	}
+	return usage.TotalBytes
+}
+
+func roundSize(size int64) int64 { return max(size/sizeStep*sizeStep, btrfs.MinResizeBytes) }
+
+// computeInitialSize is minimal, unless the disk may never have room for btrfs.MinResizeBytes.
+func computeInitialSize(space snapshot.DiskSpace) int64 {
+	if share := (space.FreeBytes - getReserveBytes(space)) / 2; share < btrfs.MinResizeBytes {
+		return max(share/sizeStep*sizeStep, btrfs.MinFormatBytes)
+	}
+	return btrfs.MinFormatBytes
+}
+
+// planSize returns the usage of i, and the result of computeSize.
+func (p *Pool) planSize(i *image) (usage btrfs.DeviceUsage, size int64, _ error) {
+	usage, usageErr := btrfs.GetDeviceUsage(i.root)
+	space, err := snapshot.GetDiskSpace(p.config.Directory)
+	return usage, computeSize(usage, space, p.config.HeadroomBytes, p.closing.Err() != nil), errors.Join(usageErr, err)
+}
+
+// growIfLow waits for a resize only if i has less than half of its headroom, as a new image does. The caller has a layer in i.
+func (p *Pool) growIfLow(i *image) {
+	usage, size, err := p.planSize(i)
+	if i.hasHoles.Load() || err == nil && size-usage.TotalBytes > usage.TotalBytes-usage.AssignedBytes {
+		p.adjustSize(i)
+	}
+	select {
+	case p.resizeRequests <- struct{}{}:
+	default:
+	}
+}
+
+// maintainSize adjusts the current image before the runs can use up its headroom. An image that has had no layer keeps its first size.
+func (p *Pool) maintainSize() {
+	for interval, requests := maxCheckInterval, p.resizeRequests; ; {
+		select {
+		case <-p.closing.Done():
+			return
+		case <-requests:
+		case <-time.After(interval):
+		}
+		p.mutex.Lock()
+		i, isIdle := p.current, len(p.layers) == 0
+		isUsed := i != nil && len(i.layerCounts)+len(i.emptySubvolumes) > 0
+		p.mutex.Unlock()
+		if isUsed {
+			interval, requests = p.adjustSize(i), nil
+		}
+		if isIdle || !isUsed {
+			interval, requests = maxCheckInterval, p.resizeRequests
+		}
+	}
+}
+
+// adjustSize gives i the result of computeSize, and returns the time until the next check.
+func (p *Pool) adjustSize(i *image) time.Duration {
+	i.resizeMutex.Lock()
+	defer i.resizeMutex.Unlock()
+	if i.file == nil || i.hasFailed() {
+		return maxCheckInterval
+	}
+	usage, size, err := p.planSize(i)
+	if err == nil && i.hasHoles.Load() {
+		err = i.fillHoles()
+	}
+	if err == nil && size != usage.TotalBytes {
+		if err = i.resize(usage.TotalBytes, size); err == nil {
+			return 0
+		}
+	}
+	if err != nil {
+		slog.Debug("cannot resize the pool", "path", i.path, "size", size, "error", err)
+		return maxCheckInterval
+	}
+	interval := time.Duration((usage.TotalBytes-usage.AssignedBytes)/(maxWriteRate/1000)) * time.Millisecond
+	return min(max(interval, minCheckInterval), maxCheckInterval)
+}
+
+// resize orders its steps so that, also after a crash, the file system is never larger than the allocated file.
+func (i *image) resize(oldSize, newSize int64) error {
+	setCapacity := func() error {
+		return os.NewSyscallError("LOOP_SET_CAPACITY", unix.IoctlSetInt(int(i.device.Fd()), unix.LOOP_SET_CAPACITY, 0))
+	}
+	if newSize < oldSize {
+		if err := btrfs.Resize(i.root, newSize); err != nil {
+			return err
+		}
+		return errors.Join(i.file.Truncate(newSize), setCapacity())
+	}
+	if err := i.allocateRange(i.file, oldSize, newSize); err != nil {
+		return errors.Join(err, i.file.Truncate(oldSize))
+	} else if err := setCapacity(); err != nil {
+		return err
+	}
+	return btrfs.Resize(i.root, newSize)
+}
+
+// allocateRange also extends file to endOffset, which is not below its size unless a crash interrupted a resize.
+func (i *image) allocateRange(file *os.File, startOffset, endOffset int64) error {
+	if i.isSparse {
+		return file.Truncate(endOffset)
+	}
+	err := unix.Fallocate(int(file.Fd()), 0, startOffset, endOffset-startOffset)
+	for errors.Is(err, unix.EINTR) {
+		err = unix.Fallocate(int(file.Fd()), 0, startOffset, endOffset-startOffset)
+	}
+	if err != nil {
+		return fmt.Errorf("allocate %d bytes for %q: %w", endOffset-startOffset, file.Name(), err)
+	}
+	return nil
+}
+
+// fillHoles allocates the whole file, and sets hasHoles.
+func (i *image) fillHoles() error {
+	const statBlockSize = 512
+	var stat unix.Stat_t
+	err := unix.Fstat(int(i.file.Fd()), &stat)
+	if err == nil {
+		err = i.allocateRange(i.file, 0, stat.Size)
+	}
+	// XFS refuses a range that exceeds its free space, even if the range is allocated.
+	if unix.Fstat(int(i.file.Fd()), &stat) == nil && stat.Blocks*statBlockSize >= stat.Size {
+		err = nil
+	}
+	i.hasHoles.Store(err != nil)
+	return err
+}
+
+// eraseFreedBlocks punches the free blocks out of the file, and allocates them again.
+// A loop device has no other way to zero them, so it waits while another program is filling the disk.
+func (i *image) eraseFreedBlocks() (err error) {
+	i.resizeMutex.Lock()
+	defer i.resizeMutex.Unlock()
+	if i.file == nil || i.isDeleted() {
+		return nil
+	} else if deletionErr := i.deletionErr.Load(); deletionErr != nil {
+		return fmt.Errorf("%q has files of an ended mount until the executor restarts: %w", i.path, *deletionErr)
+	} else if !i.hasFreedBlocks.Swap(false) {
+		return nil
+	}
+	defer func() {
+		if err != nil {
+			i.hasFreedBlocks.Store(true)
+		}
+	}()
+	if err := errors.Join(btrfs.RewriteMetadata(i.root), btrfs.CommitTransaction(i.root)); err != nil {
+		return err
+	}
+	space, err := snapshot.GetDiskSpace(filepath.Dir(i.path))
+	if err != nil {
+		return err
+	} else if space.FreeBytes < getReserveBytes(space)/2 {
+		return apierror.New(apierror.NoSpace, "the file system of %q has %d free bytes, too few to erase that file's free blocks", i.path, space.FreeBytes)
+	}
+	return errors.Join(btrfs.Trim(i.root), i.fillHoles(), i.file.Sync())
+}

@@ -1,0 +1,155 @@
+package reads
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/platform/failpoint"
+)
+
+const (
+	// batchInterval lets the kernel merge the events of one file. A queued event keeps its mount busy.
+	batchInterval = 5 * time.Millisecond
+	// idleInterval bounds how long a group outlives its last Record.
+	idleInterval = time.Second
+	// maxQueuedEventCount bounds the kernel memory of the queue. Beyond it every Record ends, which drops the queue.
+	maxQueuedEventCount = 1 << 20
+	// bufferedEventCount bounds the descriptors that one read opens.
+	bufferedEventCount = 256
+)
+
+// A listener passes the events of one fanotify group to the Records of the file systems that they concern. A process has
+// one listener, whose group and goroutine exist while it has a Record. mutex guards its fields and those of every Record.
+type listener struct {
+	mutex sync.Mutex
+	// group is nil without a Record. Its goroutine closes it.
+	group           *int
+	buffer          [bufferedEventCount * unix.FAN_EVENT_METADATA_LEN]byte
+	recordsByDevice map[uint64]*Record
+}
+
+var processListener = listener{recordsByDevice: map[uint64]*Record{}}
+
+// openGroup asks for descriptors and not for file handles, because an overlay with metacopy cannot decode those.
+func (l *listener) openGroup() error {
+	group, err := unix.FanotifyInit(unix.FAN_CLOEXEC|unix.FAN_NONBLOCK|unix.FAN_UNLIMITED_QUEUE,
+		unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC|unix.O_NOATIME|unix.O_LARGEFILE)
+	if err != nil {
+		return os.NewSyscallError("fanotify_init", err)
+	}
+	l.group = &group
+	go l.serveGroup(&group)
+	return nil
+}
+
+// serveGroup waits for events only after an empty batch, and not in the runtime's poller. Waking a waiter for each event would double the reader's cost.
+func (l *listener) serveGroup(group *int) {
+	defer unix.Close(*group)
+	for isIdle, isOpen := true, true; isOpen; {
+		if isIdle {
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(*group), Events: unix.POLLIN}}, int(idleInterval.Milliseconds())) // A failure is an early batch.
+		}
+		time.Sleep(batchInterval)
+		failpoint.Reach("reads.before-batch")
+		l.mutex.Lock()
+		isIdle = l.group != group || l.readEvents() == 0
+		isOpen = l.group == group
+		l.mutex.Unlock()
+	}
+}
+
+// addRecord marks the file system of the directory root, in every mount namespace. The mark ends with that file system.
+func (l *listener) addRecord(r *Record, root int) error {
+	l.readEvents() // An earlier file system may have had this device number.
+	if l.group == nil {
+		if err := l.openGroup(); err != nil {
+			return err
+		}
+	}
+	if previous := l.recordsByDevice[r.device]; previous != nil {
+		previous.addGap()
+	}
+	l.recordsByDevice[r.device] = r
+	// Without FAN_ONDIR, the second mask hides FAN_ACCESS only for files. For a directory that event is a listing.
+	return errors.Join(l.markFileSystem(root, unix.FAN_MARK_ADD, unix.FAN_OPEN|unix.FAN_ACCESS|unix.FAN_ONDIR),
+		l.markFileSystem(root, unix.FAN_MARK_ADD|unix.FAN_MARK_IGNORE_SURV, unix.FAN_ACCESS))
+}
+
+// reportFileReads adds the events that tell a file's reader from its writer. They triple the events of a read.
+func (l *listener) reportFileReads(root int) error {
+	return errors.Join(l.markFileSystem(root, unix.FAN_MARK_ADD, unix.FAN_CLOSE_NOWRITE),
+		l.markFileSystem(root, unix.FAN_MARK_REMOVE|unix.FAN_MARK_IGNORE, unix.FAN_ACCESS))
+}
+
+func (l *listener) markFileSystem(root int, flags uint, mask uint64) error {
+	return os.NewSyscallError("fanotify_mark", unix.FanotifyMark(*l.group, flags|unix.FAN_MARK_FILESYSTEM, mask, root, "."))
+}
+
+func (l *listener) removeRecord(r *Record) {
+	if l.recordsByDevice[r.device] == r {
+		delete(l.recordsByDevice, r.device)
+	}
+	if len(l.recordsByDevice) == 0 {
+		l.group = nil
+	}
+}
+
+// readEvents dispatches the events that are queued when it starts, and returns their number.
+func (l *listener) readEvents() (eventCount int) {
+	if l.group == nil {
+		return 0
+	}
+	queuedBytes, err := unix.IoctlGetUint32(*l.group, unix.TIOCINQ)
+	remainingCount, processID := int(queuedBytes)/unix.FAN_EVENT_METADATA_LEN, os.Getpid()
+	if err != nil || remainingCount > failpoint.Override("reads.max-queued-events", maxQueuedEventCount) {
+		for _, r := range l.recordsByDevice {
+			r.addGap()
+			l.removeRecord(r)
+		}
+		return 0
+	}
+	for eventCount = remainingCount; remainingCount > 0; {
+		// The kernel drops an event whose file it cannot open. It ends the read there, and reports only a failure of the first event.
+		requestedCount := min(remainingCount, bufferedEventCount)
+		length, err := unix.Read(*l.group, l.buffer[:requestedCount*unix.FAN_EVENT_METADATA_LEN])
+		if errors.Is(err, unix.EINTR) {
+			continue
+		} else if length != requestedCount*unix.FAN_EVENT_METADATA_LEN {
+			l.addGaps()
+			remainingCount--
+		}
+		for data := l.buffer[:max(length, 0)]; len(data) > 0; data, remainingCount = data[unix.FAN_EVENT_METADATA_LEN:], remainingCount-1 {
+			order := binary.NativeEndian
+			l.dispatchEvent(order.Uint64(data[8:]), int(int32(order.Uint32(data[16:]))), int(order.Uint32(data[20:])) == processID)
+		}
+	}
+	return eventCount
+}
+
+func (l *listener) addGaps() {
+	for _, r := range l.recordsByDevice {
+		r.addGap()
+	}
+}
+
+// dispatchEvent closes descriptor. With xino, every file of an overlay has the device of its root.
+func (l *listener) dispatchEvent(mask uint64, descriptor int, isOwnProcess bool) {
+	if descriptor < 0 {
+		l.addGaps()
+		return
+	}
+	defer unix.Close(descriptor)
+	if isOwnProcess {
+		return
+	}
+	if file, err := statFile(descriptor, ""); err != nil {
+		l.addGaps()
+	} else if r := l.recordsByDevice[file.device]; r != nil {
+		r.addEvent(mask, file)
+	}
+}

@@ -1,0 +1,107 @@
+package writeback
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/gitindex"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+func (l *CommitState) newSavedSource() gitindex.Source {
+	return gitindex.Source{Tree: l.savedTree, ReadChunk: l.readSavedChunk}
+}
+
+// bindIgnoredOutputs makes the regenerable-if-ignored rules hold for capture, until the next call.
+func (l *CommitState) bindIgnoredOutputs(ctx context.Context, capture *snapshot.Capture) {
+	if l.ignoredOutputs = nil; !l.rules.HasConditionalRules() {
+		return
+	}
+	base := l.newSavedSource() // A live rebase changes the saved tree, and the mount need not have that generation.
+	if mounted := l.base; l.GetRebased() == nil {
+		base = gitindex.Source{Tree: mounted.Tree(), ReadChunk: func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
+			return mounted.ReadChunk(ctx, entry.GetChunk(index), buffer)
+		}}
+	}
+	capture = new(*capture) // The caller's gets other indexes.
+	l.ignoredOutputs = changeset.NewIgnoredOutputs(ctx, base, l.newSavedSource(), gitindex.Source{Tree: capture.Tree, ReadChunk: capture.ReadChunk})
+	l.rules = l.rules.BindCondition(l.ignoredOutputs.Contains)
+}
+
+// findCommittedChanges is findSavableChanges without the private checkouts. A checkpoint, a rebase and a commit to a fork keep those.
+func (l *CommitState) findCommittedChanges(
+	ctx context.Context, capture *snapshot.Capture,
+) (changes changeset.List, skipped []*pb.SkippedPath, private changeset.PrivateCheckouts, err error) {
+	if changes, skipped, err = l.findSavableChanges(ctx, capture); err != nil || !l.rules.HasPrivateCheckout() || l.sentPaths != nil {
+		return changes, skipped, private, err
+	}
+	private, err = changeset.FindPrivateCheckouts(ctx, changeset.CheckoutInput{
+		Rules: l.rules, Saved: l.newSavedSource(), Own: gitindex.Source{Tree: capture.Tree, ReadChunk: capture.ReadChunk}, Changes: changes,
+		IsIncluded: func(path string) bool { return capture.Included != nil && capture.Included.Contains(path) },
+		FindMoves:  func() (changeset.Moves, error) { return findMoves(ctx, l, capture, l.rules) },
+	})
+	if apierror.HasCode(err, apierror.NotFound) { // The saved content was collected after the lease expired, so nothing is proved.
+		err = nil
+	}
+	return slices.DeleteFunc(changes, func(listed changeset.ListedChange) bool {
+		reason := private.Reasons[listed.GetPath()]
+		if reason != "" {
+			skipped = append(skipped, &pb.SkippedPath{Path: []byte(listed.GetPath()), Reason: reason})
+		}
+		return reason != ""
+	}), skipped, private, err
+}
+
+// findUnsavedChanges is findCommittedChanges for a mount that may be in use. A checkout that changes while it is proved counts as unsaved.
+func (l *CommitState) findUnsavedChanges(
+	ctx context.Context, capture *snapshot.Capture,
+) (changeset.List, []*pb.SkippedPath, changeset.PrivateCheckouts, error) {
+	changes, skipped, private, err := l.findCommittedChanges(ctx, capture)
+	if len(changes) > 0 && apierror.HasCode(err, apierror.Busy) {
+		err = nil
+	}
+	return changes, skipped, private, err
+}
+
+// findSavedTouches is findTouches without the outputs of private checkouts, which would look current beside the saved sources.
+func (l *CommitState) findSavedTouches(ctx context.Context, capture *snapshot.Capture, private changeset.PrivateCheckouts) []manifest.Entry {
+	return slices.DeleteFunc(l.findTouches(ctx, capture), func(entry manifest.Entry) bool { return private.IsSkippedOutput(l.rules, capture.Tree, entry.Path) })
+}
+
+// checkPrivateConflicts refuses a commit that would move the workspace's branch without a checkout of its new commit.
+func (c *commit) checkPrivateConflicts(ctx context.Context) error {
+	if len(c.private.Conflicts) == 0 {
+		return nil
+	}
+	if first, err := c.lookUpFirstResult(ctx); first != nil || err != nil { // Storage replays that result.
+		return err
+	}
+	refusal := &apierror.Error{Code: apierror.Conflict}
+	for _, path := range sortKeys(c.private.Conflicts) {
+		refusal.Conflicts = append(refusal.Conflicts, &pb.Conflict{Path: []byte(path), Generation: uint64(c.GetShownGeneration())})
+		refusal.Message = fmt.Sprintf("the run moved the workspace's Git branch %q, and then checked out other content, which a private checkout does not save; "+
+			"nothing was committed: run `git switch %[1]s`, and commit again", c.private.Conflicts[path])
+	}
+	return explainedError{refusal}
+}
+
+// hidePrivateCheckouts returns c.capture as if the run had restored the skipped paths, for a merge.
+func (c *commit) hidePrivateCheckouts() *snapshot.Capture {
+	if len(c.private.Reasons) == 0 {
+		return c.capture
+	}
+	tree := c.private.Undo(c.savedTree, c.capture.Tree)
+	capture := snapshot.NewCapture(tree, nil, func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
+		if c.private.Reasons[entry.Path] != "" {
+			return c.readSavedChunk(ctx, entry, index, buffer)
+		}
+		return c.capture.ReadChunk(ctx, entry, index, buffer)
+	})
+	capture.Selection = c.capture.Selection
+	return capture
+}

@@ -1,0 +1,189 @@
+package writeback
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/mountstore"
+	"github.com/quillfern/snapws/internal/executor/pathrules"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// releasedRetainedID is the directory ID by which release 9f07e9e marked the target of a move.
+const releasedRetainedID = 2
+
+const reasonUntracedMove = "regenerable files would be omitted, and the executor has not recorded whether one is a deleted file that was moved; " +
+	"repeat the commit with --omit . and with --save PATH for each moved file to keep"
+
+// newBaseline returns what the changes of the mount of l are relative to.
+func newBaseline(l *CommitState) changeset.Baseline {
+	return changeset.Baseline{Tree: l.savedTree, Rules: l.rules, Moves: l.state.GetMoves(), GetID: l.getSavedDirectoryID}
+}
+
+// findMoves returns the moves in capture, a capture of the mount of l, that matter under rules.
+func findMoves(ctx context.Context, l *CommitState, capture *snapshot.Capture, rules *pathrules.Rules) (changeset.Moves, error) {
+	if l.proposal != nil && l.proposal.forkMerge == nil { // A fork has no record of renames, so any of its deletions may be a move.
+		return changeset.ParseMoves(l.state.GetMoves()), nil // The checkpoint has found them.
+	}
+	baseline := newBaseline(l)
+	if l.ignoredOutputs != nil {
+		rules = rules.BindCondition(l.ignoredOutputs.Contains)
+	}
+	baseline.Rules, baseline.Moves = rules, slices.Clip(baseline.Moves)
+	for path, saved := range l.saved {
+		if saved.isMoveTarget {
+			baseline.Moves = append(baseline.Moves, &pb.Move{Target: []byte(path)})
+		}
+	}
+	return changeset.FindMoves(ctx, baseline, capture)
+}
+
+// storeMoves replaces the stored moves of l.
+func storeMoves(l *CommitState, moves changeset.Moves) error {
+	messages := moves.ToProto()
+	if slices.EqualFunc(messages, l.state.GetMoves(), func(a, b *pb.Move) bool { return proto.Equal(a, b) }) {
+		return nil
+	}
+	state := l.newState()
+	state.Moves = messages
+	return l.update(mountstore.Update{State: state}, mountstore.Synced)
+}
+
+// checkMoves fills c.moves, and refuses a commit that would save only the deletion of a moved file.
+func (c *commit) checkMoves(ctx context.Context) (err error) {
+	if c.sentPaths != nil {
+		return nil
+	}
+	if err := c.checkOmittedPaths(); err != nil {
+		return err
+	}
+	if c.moves, err = findMoves(ctx, c.CommitState, c.capture, c.rules); err != nil || len(c.moves) == 0 {
+		return err
+	}
+	mayEnterCache := c.moves.MayEnterCache(newBaseline(c.CommitState), c.capture.Tree)
+	isPartlySavable := changeset.MemoizePartlySavable(c.rules, c.capture.Tree)
+	c.savesOutputsPerPath = mayEnterCache && slices.ContainsFunc(c.changes, func(listed changeset.ListedChange) bool {
+		entry := listed.Expand().After
+		return entry.Exists() && entry.Kind != manifest.Directory && isPartlySavable(entry.Path)
+	})
+	err = changeset.CheckExcludedMoves(c.moves, c.listDeletedPaths(), c.listExcludedPaths(), changeset.NewOverrides(c.request))
+	if err != nil || !c.isPartial() {
+		return err
+	}
+	if err := c.capture.WaitForFlush(ctx); err != nil {
+		return err
+	}
+	return storeMoves(c.CommitState, c.moves) // The commit may save one half of a move.
+}
+
+// listExcludedPaths returns the new paths that the commit leaves out, in path order.
+func (c *commit) listExcludedPaths() (paths []string) {
+	for _, skipped := range slices.Concat(listSkipped(c.capture), c.skipped) { // c.skipped has only the selected paths.
+		if reason := skipped.GetReason(); reason == snapshot.ReasonExcluded || reason == reasonExcluded {
+			paths = append(paths, string(skipped.GetPath()))
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}
+
+// checkOmittedPaths refuses --omit for a file or new directory that the commit would save, and at which it can decide no move.
+func (c *commit) checkOmittedPaths() error {
+	for _, encodedPath := range c.request.GetOmittedPaths() {
+		path := string(encodedPath)
+		change, _ := c.changes.Find(path)
+		isWritten := change.After.Exists() && (!change.Before.Exists() || change.Before.Kind == change.After.Kind && !change.IsDirectory())
+		if !isWritten || changeset.IsRegenerable(c.rules, path, c.capture.Tree) || changeset.NewOverrides(c.request).IsAncestor(path) {
+			continue
+		}
+		if !slices.ContainsFunc(c.listExcludedPaths(), func(excludedPath string) bool { return manifest.IsWithin(excludedPath, path) }) {
+			return apierror.New(apierror.InvalidArgument, "%q would be saved, because --omit only decides moves to excluded paths; nothing was committed: "+
+				"to leave it out, undo its change or name the other changes with --path; to save it, repeat the commit without --omit %[1]q", path)
+		}
+	}
+	return nil
+}
+
+// isPossibleTarget reports whether the output at path yields only to upstream's change of that path, because it may be a moved file.
+func (c *commit) isPossibleTarget(path string) bool {
+	return c.savesOutputsPerPath && changeset.IsPartlySavable(c.rules, path, c.capture.Tree)
+}
+
+// listDeletedPaths returns the files and links that the commit removes, in path order.
+func (c *commit) listDeletedPaths() (paths []string) {
+	for change := range c.changes.All() {
+		if change.Before.Exists() && change.Before.Kind != manifest.Directory && change.After.Kind != change.Before.Kind {
+			paths = append(paths, change.Before.Path)
+		}
+	}
+	return paths
+}
+
+// addMovePrecondition makes the commit conflict in place of an omission, if a regenerable file may be the unrecorded move of a deleted one.
+func (c *commit) addMovePrecondition() {
+	if len(c.moves) == 0 || !c.rules.HasRegenerableRules() || c.scopes[changeset.Scope{}] != "" {
+		return
+	}
+	var outputPaths []string
+	for change := range c.changes.All() {
+		if change.After.Exists() && change.After.Kind != manifest.Directory && c.times.getRole(change.After) == changeset.RoleRegenerable {
+			outputPaths = append(outputPaths, change.After.Path)
+		}
+	}
+	if _, _, exists := changeset.FindUntracedDeletion(c.moves, c.listDeletedPaths(), outputPaths, changeset.NewOverrides(c.request)); exists {
+		c.scopes[changeset.Scope{}] = reasonUntracedMove
+		c.preconditions = append(c.preconditions, &pb.Precondition{BaseGeneration: uint64(c.GetShownGeneration())})
+	}
+}
+
+// clearMoves follows a commit with response, which is nil after an error. Once all changes are saved, no earlier move matters.
+func (c *commit) clearMoves(response *pb.CommitResponse) {
+	if response == nil || response.GetReplayed() || c.isPartial() {
+		return
+	}
+	c.capture.TruncateRenames()
+	if err := storeMoves(c.CommitState, nil); err != nil {
+		slog.Warn("the next commit clears the stored moves of a mount", "directory", string(c.record.GetDirectory()), "error", err)
+	}
+}
+
+// annotateMoveConflict adds the reason of addMovePrecondition to a conflict that storage found.
+func (c *commit) annotateMoveConflict(err error) error {
+	if !isRefusal(err) || c.scopes[changeset.Scope{}] != reasonUntracedMove {
+		return err
+	}
+	return c.newConflictError(apierror.From(err).Conflicts, map[string]string{"": reasonUntracedMove}, "")
+}
+
+// findPossibleTargets returns merge.RebaseInput.IsPossibleTarget.
+func (l *CommitState) findPossibleTargets(ctx context.Context, tree manifest.Tree, changes changeset.List, moves changeset.Moves) (map[string]bool, error) {
+	if !moves.HasUnknownTarget() {
+		return nil, nil
+	}
+	var paths []string
+	for c := range changes.All() {
+		path, wasOmitted := c.After.Path, false
+		for ancestor := range manifest.Ancestors(path + "/") {
+			wasOmitted = wasOmitted || l.saved[ancestor].diverged && changeset.IsRegenerable(l.rules, ancestor, tree)
+		}
+		if wasOmitted && c.Group == nil && c.After.Exists() && c.After.Kind != manifest.Directory && !changeset.IsToolState(path) {
+			paths = append(paths, path)
+		}
+	}
+	head, err := l.readHead(ctx, paths)
+	if err != nil {
+		return nil, err
+	}
+	isPossibleTarget := map[string]bool{}
+	for _, path := range paths {
+		isPossibleTarget[path] = head.entries[path].changedGeneration <= l.getBaseGeneration(path)
+	}
+	return isPossibleTarget, nil
+}

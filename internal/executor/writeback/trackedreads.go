@@ -1,0 +1,233 @@
+package writeback
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/pathrules"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+// Storage has no record of tracked reads. Before each attempt the executor compares them with a head, and the attempt has preconditions
+// that nothing which covers them has changed since that head. So an accepted commit has read what its predecessor has. See journal/tracked-reads.md.
+
+const (
+	reasonStaleRead   = "the run has opened it, or listed its directory"
+	reasonRebasedRead = "the run read or listed it before a rebase changed it, and not since"
+	staleReadAdvice   = "Run it again on the newest generation, or rebase and read those paths again. --accept-stale-reads commits all the same."
+	// maxReadValidationCount bounds the attempts of one delta that another commit overtakes without making a read stale.
+	maxReadValidationCount = 256
+	// readPreconditionsPerAttempt trades the work of storage for one attempt against the chance that another is needed.
+	readPreconditionsPerAttempt = 128
+)
+
+// SetReadSource makes getReads the origin of the mount's tracked reads. Each commit and checkpoint calls it once, after its capture.
+func (l *CommitState) SetReadSource(getReads func() *pb.TrackedReads) { l.getReads = getReads }
+
+// GetSavedTree returns the mount's generation with its own commits and live rebases applied.
+func (l *CommitState) GetSavedTree() manifest.Tree { return l.savedTree }
+
+func (l *CommitState) readTrackedReads() *pb.TrackedReads {
+	if l.getReads == nil {
+		return nil
+	}
+	return l.getReads()
+}
+
+// A headTree is a generation that was the newest during the call that returned it.
+type headTree struct {
+	manifest.Tree
+	generation uint64
+}
+
+// readHeadTree starts again if the head was collected while it was read, because no pin protects it once a newer one exists.
+func (l *CommitState) readHeadTree(ctx context.Context) (head headTree, _ error) {
+	for {
+		current, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.ReadEntries, &pb.ReadEntriesRequest{WorkspaceId: l.workspaceID.Bytes()})
+		if err != nil {
+			return head, err
+		} else if current.GetHeadGeneration() == head.generation {
+			return head, l.explainRefusal(apierror.New(apierror.BaseExpired, "it was collected"))
+		}
+		if head = (headTree{l.base.Tree(), current.GetHeadGeneration()}); head.generation == l.record.GetGeneration() {
+			return head, nil
+		}
+		pages, err := l.readChanges(ctx, &pb.ReadManifestRequest{
+			MinIndex: current.GetIndex(), WorkspaceId: l.workspaceID.Bytes(), FromGeneration: l.record.GetGeneration(), ToGeneration: head.generation,
+		})
+		if head.Tree = head.Apply(slices.Concat(pages...)); !apierror.HasCode(err, apierror.NotFound) {
+			return head, err
+		}
+	}
+}
+
+// listUpstreamChanges yields what the mount last saved and what head has, for each path whose content another commit has changed.
+func (l *CommitState) listUpstreamChanges(head headTree) iter.Seq2[manifest.Entry, manifest.Entry] {
+	return func(yield func(saved, upstream manifest.Entry) bool) {
+		for saved, upstream := range manifest.Diff(l.savedTree, head.Tree) {
+			// Storage omits only regenerable changes. Any other path has the base's content again because a commit has reverted it.
+			isOmitted := l.saved[saved.Path].diverged && upstream.HasSameContent(l.base.Tree().Get(saved.Path)) &&
+				changeset.IsRegenerable(l.rules, saved.Path, l.savedTree, l.base.Tree())
+			if !saved.HasSameContent(upstream) && !isOmitted && !yield(saved, upstream) {
+				return
+			}
+		}
+	}
+}
+
+// findStaleReads returns the reason for each path that makes a tracked read stale.
+func (l *CommitState) findStaleReads(tracked changeset.TrackedReads, head headTree) map[string]string {
+	reasons := map[string]string{}
+	for _, key := range tracked.GetStaleKeys() {
+		reasons[strings.TrimSuffix(string(key), "/")] = reasonRebasedRead
+	}
+	if tracked.GetHasUnknownStaleKeys() {
+		reasons[""] = "a rebase may have changed what the run had read, and the record of that is incomplete"
+	}
+	for saved, upstream := range l.listUpstreamChanges(head) {
+		if len(tracked.ListStaleKeys(l.savedTree, saved, upstream)) > 0 {
+			reasons[saved.Path] = reasonStaleRead
+		}
+	}
+	return reasons
+}
+
+// newStaleError returns the conflict of the paths in reasons, or nil if there are none.
+func (l *CommitState) newStaleError(ctx context.Context, reasons map[string]string, head headTree, advice string) error {
+	if len(reasons) == 0 {
+		return nil
+	}
+	paths := sortKeys(reasons)
+	paths = paths[:min(len(paths), MaxReservedPaths)]
+	changed, err := l.readHead(ctx, slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return manifest.ValidatePath(path) != nil }))
+	if err != nil {
+		return err
+	}
+	var conflicts []*pb.Conflict
+	for _, path := range paths {
+		entry := changed.entries[path]
+		generation := cmp.Or(uint64(entry.changedGeneration), head.generation)
+		conflicts = append(conflicts, &pb.Conflict{Path: []byte(path), Generation: generation, Author: entry.author, Labels: entry.labels})
+	}
+	conflict := apierror.New(apierror.Conflict, "other commits changed what the run relies on in %q:\n%s%s",
+		l.record.GetWorkspace().GetName(), describeConflicts(conflicts, reasons), advice)
+	conflict.Conflicts = conflicts
+	return explainedError{conflict}
+}
+
+// validateReads sets c.readPreconditions, or returns the conflict of the stale reads.
+func (c *commit) validateReads(ctx context.Context) error {
+	if c.readPreconditions = nil; c.reads.IsEmpty() {
+		return nil
+	}
+	head, err := c.readHeadTree(ctx)
+	if err != nil {
+		return err
+	}
+	if reasons := c.findStaleReads(c.reads, head); len(reasons) > 0 {
+		// The cause can be the first commit with the request's key. Storage then replays that, and judges nothing.
+		if first, err := c.lookUpFirstResult(ctx); first == nil || first.GetError() != nil {
+			return cmp.Or(err, c.checkNotSuperseded(ctx), c.newStaleError(ctx, reasons, head, staleReadAdvice))
+		}
+		c.readPreconditions = []*pb.Precondition{{BaseGeneration: uint64(c.getGeneration())}} // It refuses the commit if the key expires first.
+		return nil
+	}
+	isContended := map[string]bool{}
+	for _, upstream := range manifest.Diff(c.savedTree, head.Tree) {
+		for path := upstream.Path; !isContended[path]; path, _ = manifest.SplitPath(path) {
+			isContended[path] = true
+		}
+	}
+	preconditions := c.reads.ListPreconditions(isContended, readPreconditionsPerAttempt*int(c.attemptCount+1))
+	if c.readPreconditions, err = c.addSidecarPreconditions(ctx, preconditions); err != nil {
+		return err
+	}
+	for _, precondition := range c.readPreconditions {
+		precondition.BaseGeneration = head.generation
+	}
+	return failpoint.Inject(ctx, "commit.reads-validated")
+}
+
+// addSidecarPreconditions adds those of the logs of each database that preconditions cover. If they are too many, the root stands for all.
+func (c *commit) addSidecarPreconditions(ctx context.Context, preconditions []*pb.Precondition) ([]*pb.Precondition, error) {
+	var scopes []changeset.Scope
+	for _, precondition := range preconditions {
+		scopes = append(scopes, changeset.Scope{Path: string(precondition.GetPath()), Glob: precondition.GetGlob()})
+	}
+	sidecars, err := c.listSidecarScopes(ctx, scopes)
+	for _, sidecar := range sidecars {
+		preconditions = append(preconditions, &pb.Precondition{Path: []byte(sidecar.Path), Glob: sidecar.Glob})
+	}
+	if len(sidecars) > 0 && len(preconditions) > changeset.MaxReadPreconditionCount {
+		return []*pb.Precondition{{}}, err
+	}
+	return preconditions, err
+}
+
+// attempt has storage judge one delta. With tracked reads, it sends it again if a commit after their validation has caused a conflict.
+func (c *commit) attempt(ctx context.Context, p *proposal, reservationID []byte) (*pb.CommitResponse, error) {
+	for range maxReadValidationCount {
+		if err := c.validateReads(ctx); err != nil {
+			c.endReservation(reservationID, false)
+			return nil, err
+		}
+		response, err := c.attemptOnce(ctx, p, reservationID)
+		if len(c.readPreconditions) == 0 || !isRefusal(err) || !slices.ContainsFunc(apierror.From(err).Conflicts, func(conflict *pb.Conflict) bool {
+			return conflict.GetGeneration() > c.readPreconditions[0].GetBaseGeneration()
+		}) {
+			return response, err
+		}
+		reservationID = nil // The attempt has ended it.
+	}
+	return nil, apierror.New(apierror.Busy, "other commits overtook this one %d times while its tracked reads were validated; repeat it, or track fewer paths",
+		maxReadValidationCount)
+}
+
+// Check returns a head in which no other commit has changed paths, a tracked read or a change of capture. Otherwise it returns their conflict.
+func (l *CommitState) Check(ctx context.Context, capture *snapshot.Capture, paths [][]byte) (*pb.GenerationResponse, error) {
+	c := &commit{CommitState: l, capture: capture}
+	changes, _, _, changesErr := l.findUnsavedChanges(ctx, capture)
+	named, namedErr := changeset.ResolveRequiredPaths(l.savedTree, capture.Tree, paths)
+	sidecars, sidecarsErr := c.listSidecarScopes(ctx, named)
+	tracked, trackedErr := changeset.NewTrackedReads(l.readTrackedReads())
+	if err := cmp.Or(changesErr, namedErr, sidecarsErr, trackedErr); err != nil {
+		return nil, err
+	}
+	head, err := l.readHeadTree(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reasons, isNamed := l.findStaleReads(tracked, head), changeset.NewScopeSet(slices.Concat(named, sidecars))
+	c.changes = changes
+	var groupScopes []changeset.Scope
+	gitGroups, isVisited := c.findGitGroups(), map[*pathrules.Group]bool{nil: true}
+	for _, listed := range changes {
+		if _, isGit := gitGroups[listed.Group]; !isGit && !isVisited[listed.Group] {
+			isVisited[listed.Group], groupScopes = true, append(groupScopes, listGroupScopes(listed.Group)...)
+		}
+	}
+	isInChangedGroup := changeset.NewScopeSet(groupScopes)
+	for saved, upstream := range l.listUpstreamChanges(head) {
+		own, isChanged := changes.Find(saved.Path)
+		isSharedDirectory := upstream.Kind == manifest.Directory && upstream.HasSameContent(own.After)
+		if isNamed.Covers(upstream) {
+			reasons[saved.Path] = reasonRequired
+		} else if isChanged && !isSharedDirectory && !changeset.IsRegenerable(l.rules, saved.Path, capture.Tree) {
+			reasons[saved.Path] = "the mount has changed it too"
+		} else if isInChangedGroup.Covers(upstream) {
+			reasons[saved.Path] = "the mount has changed its atomic group"
+		}
+	}
+	advice := fmt.Sprintf("The mount at %q is unchanged. `snapws rebase` moves it to the newest generation.", l.record.GetDirectory())
+	return &pb.GenerationResponse{Generation: head.generation}, l.newStaleError(ctx, reasons, head, advice)
+}

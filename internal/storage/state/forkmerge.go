@@ -1,0 +1,86 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// A fork that ForkWorkspace has made since version 4 can be merged into its source, any number of times.
+//
+//   - Its mark is the generation that it last merged. The mark is a root of collection, unless it was purged.
+//   - A merge names the mark that it started from, and moves it in the entry that publishes the commit. So no change is merged twice.
+//   - The mount of a merge inherits the commits of the earlier ones, as if one mount had made them all (inherited.go).
+
+// recordForkSource precedes the publication of fork, whose first generation has info.
+func (t *transaction) recordForkSource(fork, source *pb.WorkspaceRecord, generation uint64, info *pb.GenerationInfo) {
+	if t.isActive(format.StateVersion4) {
+		fork.ForkSource = &pb.ForkSource{WorkspaceId: source.Id, Workspace: source.Name, Generation: generation}
+		info.Source, info.SourceGeneration = source.Name, generation
+	}
+}
+
+// recordTrackedGlobs adds the globs of a commit to those of fork, which the caller saves. Beyond their bounds, one that matches everything replaces them.
+func recordTrackedGlobs(fork *pb.WorkspaceRecord, commit *pb.Commit) {
+	const maxGlobBytes = 16 << 10
+	if fork.ForkSource == nil || len(commit.TrackReads) == 0 {
+		return
+	}
+	globs := slices.Compact(slices.Sorted(slices.Values(slices.Concat(fork.ForkSource.TrackReads, commit.TrackReads))))
+	if len(globs) > format.MaxRuleGlobs || len(strings.Join(globs, "")) > maxGlobBytes {
+		globs = []string{"**"}
+	}
+	fork.ForkSource.TrackReads = globs
+}
+
+func (t *transaction) findMergedFork(workspaceID, forkID []byte) (*pb.WorkspaceRecord, error) {
+	fork := t.getWorkspace(forkID)
+	if fork == nil || fork.Status != statusLive || !bytes.Equal(fork.ForkSource.GetWorkspaceId(), workspaceID) {
+		return nil, apierror.New(apierror.NotFound, "the workspace with ID %.16x has no fork with ID %.16x", workspaceID, forkID)
+	}
+	return fork, nil
+}
+
+// listForkMerges returns the commits that a mount inherits if it merges the fork with forkID, which may be empty.
+func (t *transaction) listForkMerges(workspace *pb.WorkspaceRecord, forkID []byte) ([]*pb.InheritedCommits, error) {
+	if len(forkID) == 0 || !t.isActive(format.StateVersion4) {
+		return nil, nil
+	}
+	fork, err := t.findMergedFork(workspace.Id, forkID)
+	return fork.GetForkMerges(), err
+}
+
+// checkForkMerge returns the fork that commit merges, or nil. It runs in every log entry of a commit.
+func (t *transaction) checkForkMerge(commit *pb.Commit) (*pb.WorkspaceRecord, error) {
+	merge := commit.ForkMerge
+	if merge == nil || !t.isActive(format.StateVersion4) {
+		return nil, nil
+	}
+	fork, err := t.findMergedFork(commit.WorkspaceId, merge.ForkId)
+	if err != nil {
+		return nil, err
+	} else if mark := fork.ForkSource.MergedGeneration; mark != merge.PreviousGeneration {
+		return nil, apierror.New(apierror.Superseded, "the fork was last merged at generation %d, expected %d", mark, merge.PreviousGeneration)
+	}
+	_, err = t.findGeneration(fork, merge.Generation)
+	return fork, cmp.Or(err, checkLimit("the number of merges of one fork", len(fork.ForkMerges)+1, maxInheritedCount))
+}
+
+// moveForkMark records the merge of commit, if it is one. mount is nil if the merge has written nothing.
+func (t *transaction) moveForkMark(commit *pb.Commit, mount *pb.MountRecord) error {
+	fork, err := t.checkForkMerge(commit)
+	if fork == nil || err != nil {
+		return err
+	}
+	if fork.ForkSource.MergedGeneration = commit.ForkMerge.Generation; mount != nil {
+		fork.ForkMerges = append(fork.ForkMerges, &pb.InheritedCommits{MountId: mount.Id, Writer: mount.Writer, LastGeneration: mount.LastGeneration})
+	}
+	t.noteGarbage(fork, t.getRetentionStart())
+	t.saveWorkspace(fork)
+	return nil
+}

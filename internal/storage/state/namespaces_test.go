@@ -1,0 +1,55 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/storage/state/statetest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+func applyOperation(c *statetest.Cluster, operation proto.Message) error {
+	return apierror.FromProto(c.Apply(statetest.NewCommand(operation)).GetError())
+}
+
+func createInCell(c *statetest.Cluster, name string, cell int) error {
+	return applyOperation(c, &pb.CreateWorkspace{Name: name, WorkspaceId: id.NewWorkspace(cell).Bytes()})
+}
+
+func TestCellZeroAssignsNothingAfterALossUntilItHasEveryList(t *testing.T) {
+	c := statetest.New(t)
+	require.NoError(t, createInCell(c, "own/a", 0))
+	applyFence(t, c)
+	require.NoError(t, createInCell(c, "own/b", 0))
+	require.True(t, apierror.IsWrongCell(createInCell(c, "other/a", 0)))
+	_, err := c.GetView().GetWorkspace(&pb.GetWorkspaceRequest{Workspace: "other/a"})
+	require.True(t, apierror.IsWrongCell(err))
+
+	imported := &pb.ImportNamespaces{CellCount: 2, Namespaces: []*pb.Namespace{{Name: "other", Cell: 1}}}
+	require.True(t, apierror.HasCode(applyOperation(c, imported), apierror.Conflict), "an import from before the loss")
+	imported.MapEpoch = c.Apply(statetest.NewCommand(&pb.Tick{KeepSettings: true})).GetClusterEpoch()
+	require.NoError(t, applyOperation(c, imported))
+	require.True(t, apierror.HasCode(applyOperation(c, &pb.AssignNamespace{Name: "new"}), apierror.Unavailable))
+	imported.IsLast = true
+	require.NoError(t, applyOperation(c, imported))
+	require.EqualValues(t, 1, c.Accept(statetest.NewCommand(&pb.AssignNamespace{Name: "other", Cell: new(uint32(0))})).GetNamespace().GetCell())
+	require.True(t, apierror.IsWrongCell(createInCell(c, "other/a", 0)))
+	require.True(t, apierror.IsWrongCell(createInCell(c, "new/a", 0)), "a creation assigns only while there is one cell")
+}
+
+func TestCellAcceptsOnlyItsOwnNamespacesAndIDs(t *testing.T) {
+	c := statetest.NewInCell(t, 1)
+	for _, name := range []string{"plain", "own/a"} {
+		require.True(t, apierror.IsWrongCell(createInCell(c, name, 1)), name)
+	}
+	require.NoError(t, applyOperation(c, &pb.SetMapEpoch{MapEpoch: []byte("second")}))
+	require.True(t, apierror.HasCode(applyOperation(c, &pb.SetMapEpoch{MapEpoch: []byte("first")}), apierror.Conflict), "a delayed request")
+	require.True(t, apierror.IsWrongCell(applyOperation(c, &pb.ClaimNamespace{Name: "own", MapEpoch: []byte("first")})))
+	require.NoError(t, applyOperation(c, &pb.ClaimNamespace{Name: "own", MapEpoch: []byte("second")}))
+	require.True(t, apierror.HasCode(createInCell(c, "own/a", 0), apierror.InvalidArgument))
+	require.NoError(t, createInCell(c, "own/a", 1))
+}

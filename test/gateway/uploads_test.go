@@ -1,0 +1,85 @@
+package gateway_test
+
+import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+)
+
+// createArchive returns a compressed archive of count members, whose content is zeros.
+func createArchive(t *testing.T, count int, getHeader func(name string) tar.Header) io.Reader {
+	var output bytes.Buffer
+	compressor := gzip.NewWriter(&output)
+	archive := tar.NewWriter(compressor)
+	for index := range count {
+		header := getHeader(fmt.Sprint(index))
+		require.NoError(t, archive.WriteHeader(&header))
+		getResult(archive.Write(make([]byte, header.Size)))(t)
+	}
+	require.NoError(t, archive.Close())
+	require.NoError(t, compressor.Close())
+	return &output
+}
+
+func newLongLink(name string) tar.Header {
+	return tar.Header{Name: name, Typeflag: tar.TypeSymlink, Linkname: strings.Repeat("x", 4000)}
+}
+
+func TestUploadCountsAtItsUnpackedSize(t *testing.T) {
+	c, ctx := startCluster(t, "--token-max-upload=1MB"), t.Context()
+	remote, deepPath := c.Gateways[0].NewClient(issueToken(c, allRights...)), strings.Repeat("a/", 400)+"file"
+	for name, archive := range map[string]io.Reader{
+		"content":     createArchive(t, 2, func(name string) tar.Header { return tar.Header{Name: name, Size: 600_000} }),
+		"links":       createArchive(t, 50, newLongLink),
+		"directories": createArchive(t, 1, func(string) tar.Header { return tar.Header{Name: deepPath} }),
+		"headers": createArchive(t, 4, func(name string) tar.Header {
+			return tar.Header{Name: name, PAXRecords: map[string]string{"comment": strings.Repeat("x", 300_000)}}
+		}),
+	} {
+		assert.ErrorIs(t, getError(remote.Create(ctx, "acme/"+name, client.CreateOptions{FromTar: archive})), client.ErrLimitExceeded, name)
+	}
+	archive := createArchive(t, 2, func(name string) tar.Header { return tar.Header{Name: name, Size: 450_000} })
+	created := getResult(remote.Create(ctx, "acme/a", client.CreateOptions{FromTar: archive}))(t)
+	options := client.PutOptions{BaseGeneration: 1, GenerationID: created.GenerationID}
+	require.ErrorIs(t, getError(remote.Put(ctx, "acme/a", deepPath, strings.NewReader(""), options)), client.ErrLimitExceeded)
+}
+
+func TestUnsavedUploadCountsAgainstItsToken(t *testing.T) {
+	c, ctx := startCluster(t, "--token-max-upload=1MB"), t.Context()
+	remote, random := c.Gateways[0].NewClient(issueToken(c, allRights...)), rand.NewChaCha8([32]byte{})
+	putContent := func(caller *client.Client, byteCount int64) error {
+		head := getResult(caller.ListFiles(ctx, "acme/a", "", client.ListOptions{}))(t)
+		options := client.PutOptions{BaseGeneration: head.Generation, GenerationID: head.GenerationID}
+		return getError(caller.Put(ctx, "acme/a", "file", io.LimitReader(random, byteCount), options))
+	}
+	c.Create("acme/a", "")
+	for range 2 {
+		require.NoError(t, putContent(remote, 450_000))
+	}
+	getResult(c.Executors[0].Client.SetQuota(ctx, "acme/", client.QuotaLimits{StoredBytes: new(int64(1))}))(t)
+	require.ErrorIs(t, putContent(remote, 450_000), client.ErrLimitExceeded)
+	require.ErrorIs(t, putContent(remote, 600_000), client.ErrBusy)
+	require.ErrorIs(t, putContent(c.Gateways[0].NewClient(issueToken(c, allRights...)), 600_000), client.ErrLimitExceeded)
+	require.NoError(t, putContent(remote, 0))
+}
+
+func TestQuotaCountsMetadata(t *testing.T) {
+	c, ctx := startCluster(t), t.Context()
+	remote := c.Gateways[0].NewClient(issueToken(c, allRights...))
+	getResult(c.Executors[0].Client.SetQuota(ctx, "acme/", client.QuotaLimits{StoredBytes: new(int64(1000))}))(t)
+	getResult(remote.Create(ctx, "acme/a", client.CreateOptions{FromTar: createArchive(t, 50, newLongLink)}))(t)
+	require.Greater(t, getResult(remote.ListQuotas(ctx, ""))(t)[0].StoredBytes, int64(200_000))
+	require.Greater(t, getResult(remote.ListUsage(ctx, "acme/a"))(t)[0].MetadataBytes, int64(200_000))
+	_, err := remote.Create(ctx, "acme/b", client.CreateOptions{FromTar: createArchive(t, 50, newLongLink)})
+	require.ErrorIs(t, err, client.ErrLimitExceeded)
+}

@@ -1,0 +1,9 @@
+package nomount
+
+import (
+	"testing"
+
+	"github.com/quillfern/snapws/test/scenario"
+)
+
+func TestMain(m *testing.M) { scenario.RunTests(m) }
