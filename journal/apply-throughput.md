@@ -56,6 +56,8 @@ tunable. We kept only the reuse of the write buffer within an entry, which cut a
 
 ## What is left
 
+[state-size.md](state-size.md) continues this entry.
+
 Apply has 20 times the capacity that the target needs, so we stopped. Doubling it would take a pipeline that inserts one batch into the
 memtable and reads ahead for the next while a third is applied. Keying results by the clock at which they were issued would also turn two random
 accesses into sequential ones, but a sender that changed that clock on a retry would then commit twice.

@@ -137,6 +137,18 @@ In rotation, `version` took 16.4 ms against 19.4 (static: 14.6 against 17.6; emp
 **The target, a tenth of Subversion's save, stays missed.** It allows 14 to 18 ms here. The start alone takes 11 to 12 ms, and the commit cannot take less than the 4 ms of a one-file commit
 plus its files. Only a client without the servers' packages, or forwarding, would come close.
 
+## A later round
+
+`snapws version` seemed to have grown from 28 to 57 MiB resident. It had not: the resident size counts the executable's pages that the kernel maps around each fault, and that depends on
+how the file got into the page cache. The linker's output had 59 MiB, a `cp` of it 33, and a `cp` of release 53cc2b5 35.
+
+Initialization is 4.2 ms in 366 packages, of which the largest takes 0.4. Two things were ours: regular expressions that were compiled at the start, and building all commands to run one. Each was about 5% of the profile.
+The expressions are now compiled at their first use, and only the groups of commands up to the named one are built. That pays for the tracing libraries and no more:
+300 starts of `version` took 4.4, 4.0 and 4.0 s, against the release's 4.3, 4.1 and 4.3, which is **no gain shown**. `version` is last, so it still builds every command; `mounts --help` took 5.2, 4.2 and 4.0 s against 4.3, 4.0 and 4.8, which shows none either.
+
+An isolated `run` starts the executable a second time, as the helper that builds its namespace. Starting that helper beside the mount would hide its 12 ms.
+But its copy of the mount table would keep other runs' mounts in use for as long as this mount takes, so it was not built.
+
 ## Options not taken
 
 - **A separate, thin client executable** would reach the second row of the first table, which is slower than forwarding. It gives up the single file that is

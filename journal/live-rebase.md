@@ -37,6 +37,17 @@ Nothing pins that generation, and a merge needs it as the common ancestor. Copyi
 So they are staged beside the upper directory. During the freeze that one directory moves into it, under a random name that the overlay has never looked up, and
 each file is renamed through the overlay. The kernel's documentation leaves changes under a mounted overlay undefined; this is the smallest one, and all that the run can see goes through the overlay.
 
+A review of that rename found no wrong result, and no way to avoid it with the present layout:
+
+| what an overlay caches | why it stays right |
+| --- | --- |
+| names, also missing ones | The name is random, and first looked up after the rename. |
+| the listing of an open directory | It lacks the staged directory, as it should. Each later rename and the final removal go through the overlay, and invalidate it. |
+| the `trusted.overlay.*` attributes | Staged files have none, like files that a run creates. |
+
+`UpdatesCachedListingsAndMissingNames` in `test/longrun` checks the first two on each kernel that runs it. The defined alternative is to publish only a subdirectory of each overlay, and to stage beside it.
+That changes every image and upper directory, and was not built.
+
 The journal's name is its state, and it is on the file system of the files, so one `rename` orders it against the run's later writes with no `fsync` in the freeze.
 
 ## Size limit

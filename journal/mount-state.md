@@ -74,3 +74,10 @@ The code is now `base_damaged`, which is not retryable.
 
 Request and mount IDs are random, so a restored disk cannot reuse one. It can forget a commit. Its next commit of those paths then
 conflicts with the forgotten one, and overwrites nothing. With `--merge union` a forgotten append is appended again; `--request-id` prevents that.
+
+## One lifecycle
+
+A mount's phase was spread over `isRemoved`, `isEnding`, `isCanceling`, `isUnmounting`, a nil instance and a recovery error. Two of those flags did the same job for two callers: they made a call without the lock wait for a removal.
+They are now one enum in package `mount`, with the table and the lock. As a result, a renewal also waits for an ordinary unmount, and reports its result.
+
+Recovery's steps and a mount's content stay in `executor`. They use the cache, the backend, the device server and the freezer, and an interface for those would have had one implementation and a dozen methods.

@@ -45,7 +45,7 @@ With 50 kB workspaces. Counts are the leader's, over 30 s.
 - **Mounts wait, commits do not.** A mount is new work, and a commit ends work that is already paid for.
 - **Read slots.** Go has no goroutine priorities, and a limit in the handler comes after TLS and HTTP have been paid for. With over 256 requests in progress, a connection from an executor yields once after each read, and only two per core may do so
   at a time. Admission thus follows the speed of the run queue, and the rest stays in socket buffers.
-- **The backlog.** After a refusal or an attempt of 1 s, an executor sends two mounts at a time for 5 s.
+- **The backlog.** After a refusal or an attempt of 1 s, an executor sent two mounts at a time for 5 s. [A slow network](#a-slow-network) changed that rule.
 
 ## Result
 
@@ -62,6 +62,32 @@ Throughput holds, and the excess waits. **The bottleneck is still the leader's p
 Reruns make it worse. The busiest workspace gets 12% of all runs and has few files, so longer latency means more conflicts and more mounts. The unsaved runs that the reports list had conflicted 50 times there, which is the benchmark's limit.
 
 With 54 executors on a machine, a backlog of thousands of mounts also made that machine unresponsive for minutes, which spoiled three early runs.
+
+## A slow network
+
+With 40 ms of delay in the fault suite's proxies, the p99 of a run was 22 to 30 s at 111 runs a second. The guess was that appenders had left their chain for exclusive reservations, or lost them to revocations.
+Both were wrong: appenders needed two attempts, and their commits had a p99 of 7 s where mounts had 32 s. One run each, at load averages of 100 to 380:
+
+| build | proxy | mount p99, s | run p99, s |
+| --- | --- | --- | --- |
+| 53cc2b5 | as it was | 56 | 65 |
+| before this change | as it was | 32, 32 | 40, 35 |
+| the same without the executor's throttle | as it was | 9.6 | 34 |
+| before this change | any number of reads in flight | 3.1 | 9.0 |
+
+- **The proxy was the first cause.** It reads 64 kB, sleeps and writes, so a connection carries 1.6 MB/s. The leader sent each follower 34 MB for 13 s of traffic, which takes 21 s.
+  The fault tests keep that behavior, and `all-links-with-latency` measures latency alone.
+- **The throttle was the second, and is in 53cc2b5 too.** One attempt of a second limited an executor to two mounts at a time, and those that queued behind them stayed in that queue after the overload.
+  Five executors then made a few dozen mounts a second, whatever the leader could do.
+
+Now only a `busy` from the leader starts the throttle, for that namespace, and its limit doubles each second. The leader says `busy` after a wait of 2 s, before the client's timeout.
+That cannot help a saturated link. Through the old proxy, one run with this rule alone had a run p99 of 50 s and 121 failed calls, at a load average above 300.
+One with [cached deltas and call streams](request-path.md) too had a mount p99 of 3 to 5 s and a commit p99 of 15 to 17 s. With reads in flight and this rule alone, one run gave 19 s at that load. An idle machine has not been measured.
+
+## Namespaces
+
+The mount queue was one FIFO, and commits had none, so one namespace's burst delayed every other's calls by the whole backlog. Mounts and commits now each have a queue that serves namespaces in turn, and a full queue rejects from its longest namespace.
+Strict priority for commits was rejected on paper: long runs that commit without a pause would stop every other namespace's mounts. While commits wait, mounts keep 16 of 272 slots.
 
 ## A zone's loss and return
 

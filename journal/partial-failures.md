@@ -14,8 +14,15 @@ Before the changes, no commit succeeded within its timeout of 30 s in any of its
 
 An older leader would ignore the sender's name and act for the follower, so nodes relay only once format version 2 is active.
 
-A slow leader must not attract relayed traffic, and a dead one gains nothing from it. So a call that is outstanding for 0.5 s starts a probe, and the route changes only if the
-direct probe fails within 2 s and a relayed one succeeds. The first commit after the fault took 2.6 to 2.7 s.
+A slow leader must not attract relayed traffic, and a dead one gains nothing from it. At first a call that was outstanding for 0.5 s started a probe, and the route changed only if the
+direct probe failed within 2 s and a relayed one succeeded. The first commit after the fault took 2.6 to 2.7 s.
+
+A timeout must be long, because it alone cannot tell a slow leader from a broken link. A comparison can: a slow leader is slow on both routes. A call now starts a direct probe after 150 ms, and relayed ones
+150 ms later. The route changes once the direct probe has been outstanding for a further 4 times the relayed latency. The first commit takes 0.4 to 0.7 s on a loaded machine.
+Under overload every call is that slow, so a node that responds to other calls is probed once in 2 s as before, and any node for at most a ninth of the time.
+
+"A slow leader is slow on both routes" turned out to be false under overload. A relay's connection skipped the leader's read slots, and a direct probe waited behind large replies on its call stream.
+Executors then moved to relays, which cost the leader more for each call. A relayed request now waits for a read slot too, and the route stays direct if any reply has arrived during the relayed probes.
 
 ## A leader that drops large packets
 

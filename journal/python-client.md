@@ -33,6 +33,8 @@ On a quiet one, replacing it gains 0.5 ms in blocking code and 1 ms with asyncio
 
 Connecting to a Unix socket needs no round trip, and the figures include it. Without a pool, the client is safe after a fork, and never writes to a connection
 that a restarted executor has left. A request counts as sent only once all of it is written, so fewer failures are `outcome_unknown`.
+Through a gateway each connection costs a TLS handshake, so reads keep theirs for 10 s, in the process that made it. One that the server has closed is discarded first. Sending a read again after a lost reply was tried, and broke the rule that a client repeats no call.
+A mutation still has its own: on a closing connection its outcome would be unknown.
 The timeout now bounds the whole call; httpx applied it to each read.
 
 ## What is still written by hand

@@ -1,5 +1,7 @@
 # Limiting what a run can write
 
+[The pool](pool.md) has replaced the volumes that this entry describes.
+
 One run could fill the executor's disk, after which every other run's commit gave `no_space`. A run that used up the inodes kept the executor from starting.
 
 | option | verdict |

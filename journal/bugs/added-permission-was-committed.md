@@ -6,5 +6,5 @@
 - **Fix.** The record, the restored mode and the record's removal are each synced. A mode is restored only if it is still the changed one, and a file's before it is read. The check for open files opens paths as a commit does.
 - **Rejected.** Restoring a file's mode directly after `open` is too early: the fanotify check for writers needs the read permission.
 - **Cost.** Four syncs for each open of an entry that denies access, only without root. A commit of 500 such files took 9.7 s, against 0.37 s, in one run on a loaded machine.
-- **Not covered.** A `chmod` to exactly the changed mode is still undone while the capture has that directory open, or between a file's `open` and that check. The kernel has no conditional `chmod`.
+- **Replaced.** [No capture changes a mode](capture-undoes-a-chmod.md) any more.
 - **Tests.** `internal/executor/snapshot/permissions_test.go`.

@@ -7,5 +7,5 @@
   The block's unmount also sends `mount_id`, which executors check since release 9f07e9e. The lock that keeps a path from `cleanup` and expiry is released by `mount.unmount()`, or by the first renewal that finds the mount ended.
 - **Cost.** A Python mount object no longer works on a later mount at its path.
 - **Limits.** An executor of an earlier release ignores the header. After another caller's unmount, the lock delays the successor's cleanup and expiry until the next renewal, for up to a minute.
-  A call that gets no reply leaves [its record](lost-call-leaves-no-record.md) on whichever mount has the path, whose next plain commit then uses its request ID. That is open: `test_lost_reply_leaves_a_request_record_on_a_successor` is an expected failure.
+- **Second fix.** A call that got no reply left a record on whichever mount had the path. Only `BeginCommit` stores a request now, and it names the mount ([the commit protocol](../commit-protocol.md)).
 - **Test.** `clients/python/tests/test_ended_mounts.py`, and `TestClientDistinguishesEndedMounts` in `test/writeback`.

@@ -26,3 +26,5 @@ An independent tester (a model) found that an upgrade makes a new empty file `ba
 That release stored the same `restart_nanos` after a clean reboot and after a power loss, so accepting the file would also save one that a power loss emptied. `commit --accept-torn-files` or `touch -a` saves it.
 
 **Tests.** `test/fault/tornfiles_test.go`. `TestCleanRebootRefusesAFileThatOutlivedTheExecutor` shows the first open case, as an expected failure.
+
+The check of single files is now [a fence of the whole mount](../shutdown-digest.md). This refusal stays on purpose, because no record shows that the files are whole.

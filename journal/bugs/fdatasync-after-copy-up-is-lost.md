@@ -1,9 +1,10 @@
 # A power loss undoes a first in-place write despite `fdatasync`
 
-**Found by** an independent tester (a model). **Open.** Release 9f07e9e has it too.
+**Found by** an independent tester (a model). **Closed:** every new overlay lies in [the Btrfs pool](../pool.md), with a quota only if it has a size limit.
+So the overlay backend now needs the pool. Keeping a plain upper directory where Btrfs is missing would have kept the bug there. An open mount of an earlier release moves to the pool at its next rebase.
 
 **Symptom.** On an overlay, a run overwrites part of a base file and calls `fdatasync`, and the power fails at once. The file has its base content, and `commit` exits 0 without a change.
-Every volume is affected, and so is an overlay without a size limit on ext4. A plain overlayfs on XFS or Btrfs kept the write.
+An upper directory on ext4 is affected. A plain overlayfs on XFS or Btrfs kept the write.
 
 **Cause.** A plain overlayfs on ext4 does the same. A copy-up syncs the new file and then links it, or removes its metacopy attribute. An overwrite allocates no block,
 so ext4's `fdatasync` commits no transaction, and that last step waits for the periodic journal commit, up to 5 s later. `fsync` commits it, and so does `fdatasync` after an append.
@@ -25,4 +26,4 @@ after `chmod` and after a rename, and one synced by `msync` or `O_DSYNC`. The ti
   On a plain ext4 over a loop device, at a load of 90 to 150, copying a tree of 12,802 entries took 30 to 31 s in place of 0.9 to 2.6 s, and deleting it 36 to 72 s in place of 0.3 s (two runs each).
 - `fsync=strict` alone, ext4's `fast_commit`, and `chattr +S` on the work directory each lost the plain overwrite. `chattr +j` on it was refused, and is untested.
 
-**Test.** `TestPowerLossUndoesAnFdatasyncAfterACopyUp` in `test/fault`, as an expected failure.
+**Test.** `TestFdatasyncAfterACopyUpSurvivesAPowerLoss` in `test/fault`.

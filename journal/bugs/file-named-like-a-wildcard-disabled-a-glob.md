@@ -7,7 +7,7 @@ A shell creates such names when a wildcard has no match.
 
 **Fix.** A name with `*` or `?` starts a glob, also if it exists, unless the pattern is invalid. Such a glob needs no match, since the literal path is valid by itself.
 
-**Not covered.** An existing name with only a class, alternatives or an escape, such as `[id]` or `{{name}}`, stays literal, because frameworks and templates use those as directory names.
+**Second fix.** An existing name with only a class, alternatives or an escape, such as `[id]`, stayed literal. It now has both readings too.
 
 **Cost.** A precondition on a file named `what?` also covers `whats`, unless it is written `what\?`. At format version 1 it covers the file's directory, as each glob does.
 

@@ -1,6 +1,6 @@
 # An overlay mount loses writes when another program fills the executor's disk
 
-- **Status:** open, and narrowed.
+- **Status:** closed. Writable layers lie in [one allocated pool](../pool.md). The rest describes the volumes that it replaced.
 - **Found by:** the fault suite.
 - **Symptom:** ext4 has accepted a run's write, and its sparse image cannot grow. The volume turns read-only, the mount gives `no_space` for good, and it can only be copied by hand and discarded. Nothing wrong is committed.
 - **Cause:** The limits of all mounts exceed the disk, so a volume's free blocks are not allocated in it.
@@ -22,4 +22,4 @@
   But one `fallocate` beyond the window always does, as does any run that uses the window up while the executor restarts (M3, M8). And 1,500 idle mounts would take 73 GiB with the smallest window (M25).
   The inode tables beyond the window were not covered either.
 - **Avoid it** with a file system of the executor's own, or with `--mount-size-limit none`.
-- **Test:** `TestDiskThatAnotherProgramFills` shows the loss and its detection.
+- **Test:** `TestFullDiskLosesNoAcceptedWrite` and `TestDiskThatAnotherProgramFills` in `test/fault`.

@@ -6,4 +6,4 @@
 - **Fix.** An index with a valid checksum is whole.
 - **Not covered.** An index without a checksum (`index.skipHash`) still needs `--accept-torn-files`.
 - **Cost** (not measured). One more read of each suspected index.
-- **Test.** `TestWholeGitIndexIsNotTakenForTorn`.
+- **Test.** `TestSavedGitIndexIsNoChangeAfterAPowerLoss`.

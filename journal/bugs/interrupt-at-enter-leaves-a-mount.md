@@ -1,6 +1,6 @@
 # A `KeyboardInterrupt` at the start or end of a `with` block leaves an unnamed mount
 
-- **Status:** open.
+- **Status:** a limit of Python.
 - **Found by:** a developer (a model), as a limit of [an earlier fix](keyboard-interrupt-leaves-a-mount.md).
 - **Trigger:** SIGINT arrives in the few instructions that return from Python's `mount`, or call `__enter__` or `__exit__`. A second one during the clean-up can act the same. The exception has no `kept_path`.
 - **Cause:** No exception handler of the client covers those instructions (CP13).

@@ -1,6 +1,6 @@
 # `log` lacks a commit that is applied later
 
-- **Status:** open for `log`. The documented way to ask is final.
+- **Status:** a limit of every read. The documented way to ask is final.
 - **Found by:** the developer (a model) who fixed the related bug.
 - **Trigger:** Its executor died while the request was still in the network, or returns and is told to commit again.
 - **Cause:** A read of the log does not use up the key (C21).

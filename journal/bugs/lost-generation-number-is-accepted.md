@@ -1,6 +1,6 @@
 # `put` overwrites a commit, and `watch` skips generations, after storage lost history
 
-- **Status:** open for a caller that passes no generation ID.
+- **Status:** fixed.
 - **Found by:** the developer (a model) who fixed [the related bug](watch-skips-reused-generations.md).
 - **Trigger:** A caller has read generation N. `declare-lost` or a restore loses it, and a new commit gets that number. `put --base-generation N` and a new `watch --after N` take it for the one that was read, also with `--workspace-id`.
 - **Cause:** The request has only a workspace ID and a number, and a loss changes neither (P3, W3, W6).
@@ -14,5 +14,5 @@
 - **Why no fix without the ID:** A caller that has read the new generation N sends the same bytes to the same state, so any rule either accepts both or refuses both.
   The surviving state is the same however many commits were lost, so every number above its head is suspect, without a time limit. Refusing those would stop every existing program for good after one restore.
   Skipping them would need that unknown bound, and break the promise that generations have no gaps (P4).
-- **Test:** `TestWatchAndPutAcceptALostGenerationNumber` in `test/backup`, as an expected failure.
-  With the ID: `TestGenerationIDRefusesALostGeneration` and `TestPutReturnsTheGenerationID` there, and `test_generation_id_refuses_another_generation`.
+- **Closed by:** `put` and `watch --after N` require the generation ID, which every result with a generation now has. That breaks scripts that pass a bare number, and is the only way to distinguish the two callers.
+- **Test:** `TestGenerationIDRefusesALostGeneration` in `test/backup`, and `test_generation_id_refuses_another_generation`.

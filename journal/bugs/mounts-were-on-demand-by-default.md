@@ -12,3 +12,5 @@ The last release promises that they need neither.
 **Cost.** A cold mount waits for the whole workspace again: 1.9 s in place of 0.3 s for 2 GB, in [the measurements](../../docs/performance.md#steps).
 
 **Test.** `TestDefaultMountNeedsNoOtherProcess` in `test/ondemand`.
+
+**Later.** The default is on demand again, [with a standby and a detachment](../device-standby.md). That test is now `TestCompleteMountNeedsNoOtherProcess`.

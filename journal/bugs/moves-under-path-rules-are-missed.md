@@ -39,4 +39,6 @@ A commit or `status` that finds a saved file replaced now examines the excluded 
 With 20,000 excluded files that took 0.4 s in place of 0.02 to 0.1 s, and a copy mount of 20,000 files 1.0 s in place of 0.8 s (one run each, on a loaded machine).
 
 **Tests.** `TestMovedFileStaysSaved`, `TestRandomMovesLoseNoFile` and `TestConcurrentBuildsThatMoveFilesDoNotConflict` in `test/writeback`.
-`TestReplacedAndMovedFileIsLost` in `test/knownbugs` shows what cannot be told, as an expected failure.
+
+**Closed** by [the rename record](../rename-record.md), which replaced this search. `TestMoveThatNoFileShowsIsRefused` has the cases that it could not tell.
+A cache directory needs no rule, and so [has no record](../rename-record.md#cache-directories).

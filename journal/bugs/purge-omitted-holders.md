@@ -1,13 +1,13 @@
 # Wrong answers of a purge
 
+- **Status:** fixed at format version 4 by [stored ancestry](../purge-ancestry.md). No file is compared: a fork of version 1 has an unknown origin. The fixes and limits below are those of version 3.
+- **Test:** `TestPurgeListsAHolderWhoseOriginNoRecordProves`.
 - **Found by** an independent tester (a model).
 - **Cost** (not measured). One scan of all workspaces for a name that has no entry among the deleted ones. A fork of version 1 can be listed although it copied a later generation.
   A purge of a workspace of version 1 looks up at most 1,024 paths in each other one that has lost its generation 1, and also lists an import of the same files.
 - **Not covered.** A fork of version 1 that has lost its generation 1, shares no pack with its source, and has none of those 1,024 files unchanged. If the source's purged
   generations were collected before the purge, no fix is possible: the state then has neither a link nor a hash to compare, and equals that of two unrelated imports.
-  `TestPurgeOmitsAForkOfVersion1ThatRenamedTheFile` shows the first, as an expected failure.
   With unchanged files, a second purge omits it if the first ran at format version 2 and that purge's record has expired. No fix of that was tried.
-  `TestSecondPurgeOmitsTheHolderOfAPrunedPurgeOfVersion2` shows it, as an expected failure.
 - **Rejected.** Comparing chunk hashes alone would list every old workspace that has the same license file, and read all their rows.
 
 | symptom | cause | fix | test |

@@ -6,7 +6,7 @@
 
 **Cause.** The older commit state lacks the commit, so the file's absence was no change.
 
-**Fix.** In a rebase of a copy, each file of a forgotten commit that the mount shows in its earlier state is a conflict, which only `--theirs` decides. An empty directory is not covered.
+**Fix.** In a rebase of a copy, each file or directory of a forgotten commit that the mount shows in its earlier state is a conflict, which only `--theirs` decides.
 
 **Cost.** One more request to storage in a copy's first rebase after a restart; not measured.
 

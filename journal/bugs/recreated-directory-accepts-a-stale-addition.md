@@ -1,11 +1,11 @@
 # A recreated directory accepts a stale addition
 
-- **Status:** open.
+- **Status:** fixed.
 - **Found by:** an independent tester (a model).
 - **Trigger:** One commit deletes `job/`, and a later one creates it again: from another mount, after a rebase, or from the mount that first created it. A mount that has the old directory adds `job/result`, and its commit exits 0.
 - **Cause:** Storage checks only the parent's current kind. The executor marks a replacement across two commits only if one mount makes both, for a directory of its base (X4, G10).
-- **Why no fix:** An attempt that searched the parent's history failed once the deletion was collected. A durable record of it needs a new format version.
-- **Test:** `TestRecreatedDirectoryAcceptsAStaleAddition` in `test/writeback`, as expected failures.
+- **Fix:** Since format version 4 a directory's row names the generation that created it, and an addition names the mount's base of its parent ([merges infer no moves](../merge-moves.md)).
+- **Test:** `TestRecreatedDirectoryRefusesAStaleAddition` in `test/writeback`.
 
 ## Failed attempt
 
@@ -16,5 +16,3 @@
 
 - Marking the directory as replaced at its deletion adds a precondition, which refuses the deletion after another mount has added and removed a child.
 - Marking it at each creation refuses concurrent creations of one directory, which must merge.
-- **Suggested fix:** In a new format version, record a directory's last deletion in its summary. Check it in `findParentKind`, and report it to a rebase through `ReadEntries`.
-  Exempt the merges of Git directories, and add the rule to the models in `internal/storage/state` and `test/history`.

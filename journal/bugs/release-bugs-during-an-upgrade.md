@@ -1,6 +1,6 @@
 # Some bugs of release 1e12859 last until the upgrade is complete
 
-- **Status:** narrowed. A leader of this build prevents the wrong commits. A leader of an earlier build does not.
+- **Status:** fixed.
 - **Found by:** the developer (a model) who fixed the related bug.
 - **Cause:** Version 1 must apply the log exactly as 1e12859 does, or a mixed cluster would diverge.
 - **Fix:** At version 1 the leader checks each commit against the applied state, and appends it with a rejection, which both builds record (`state/view_version1.go`).
@@ -16,7 +16,6 @@
   do not merge.
 - **Rejected:** Raising the base of a merged creation would make version 1 write its row, but a changed operation no longer matches the hash in its recorded result.
   Refusing each deletion of a directory that an overlapping run could have created would refuse ordinary consumers of a queue.
-- **Tests:** `TestLeaderGuardsTheCommitsOfVersion1`, `TestRaisedRetentionKeepsAGenerationWhoseSuccessorVersion1Expired`, `TestLeaderProtectsAConcurrentlyCreatedDirectoryAtVersion1`.
 
 ## What remains
 
@@ -33,3 +32,5 @@ after one without the directory, so no check can tell them apart. `TestVersion1D
 **At any version,** the `config` of 1e12859 replaces all kinds of rule, and its clients, which acknowledge no result, lose one with its reply.
 Until version 2, `config` with a rule flag is refused, and `unmount --discard`, `rebase` and `checkpoint` of a mount with a pending commit exit 76 on a healthy cluster.
 At version 1, a conflict that the executor finds, such as that of an undone replayed change, leaves its request ID unused (C19). `TestExecutorConflictLeavesItsKeyUnusedAtVersion1` in `test/upgrade` shows that, as an expected failure.
+- **Closed by:** This build [sends and applies no commit below format version 3](../finalized-upgrades.md). A cluster of an older release keeps that release's bugs.
+- **Test:** `TestStoppedDataOfEachReleaseOpens` in `test/upgrade`.

@@ -1,11 +1,10 @@
 # A checkpointed new file is committed twice after some renames
 
-- **Status:** open.
+- **Status:** fixed.
 - **Found by:** an independent tester (a model).
 - **Trigger:** Two mounts of one checkpoint commit its new file under different names. Or both change the start of that file, other than by appending, and then rename it. Or one commits while the file is outside it, and then moves it back under another name. Or both rename it to one path, and it was excluded at the checkpoint, or the second mount has merged that path since the first one's commit.
 - **Cause:** Storage reports a committed change set only at the paths that its commit wrote, and the executor recognizes a renamed file only by its first chunk (CP5). An excluded file has no change set, and at a merged path only commits after the mount's last one count.
-- **Why no fix:** The fix covers two renames to one name, and a merge or rebase after a commit of a former name. Other different names need a record of the source path in storage, and so a new format version, which was not tried.
-- **Test:** `TestCheckpointedFileIsCommittedTwiceAfterAnUnmatchedRename` and `TestCheckpointedFileIsMergedTwiceAfterRenamesToOnePath` in `test/writeback`, as expected failures.
+- **Why it stayed open:** The fix covers two renames to one name, and a merge or rebase after a commit of a former name. Other different names need a record of the source path in storage, and so a new format version, which was not tried.
 
 ## Fixed: two renames to one name
 
@@ -22,3 +21,7 @@
   Of several files with equal content, only the first counts as a former path.
   At a path that the mount has merged since its last rebase, only commits after the mount's last one count.
 - **Test:** `TestRenamedCheckpointedFileIsCommittedOnce` in `test/writeback`.
+
+## Closed
+
+[Only one copy of a checkpoint commits](../copy-groups.md), whatever it does with its files. The matching by content is deleted. `TestRenamedCheckpointedFileIsCommittedOnce` in `test/writeback`.

@@ -6,5 +6,8 @@
 - **Fix.** A plain rebase keeps the generation of the mount's last commit, and the digests of its resumed changes. A checkpoint also has the digests of its directory changes, so a resumed mount does not skip them after the replay of any key, [unless the head has them](checkpointed-directory-failed-a-resumed-run.md).
 - **Cost.** One more synced write in the plain rebase of a mount that has committed. A checkpoint has a saved path for each changed directory. Neither was measured.
 - **Not covered,** from reading the code: rebases and checkpoints that an earlier release made.
-- **Still open.** A resumed path that a live rebase has merged is refused. `TestResumedRepeatRefusesACheckpointedChangeAfterALiveMerge` is an expected failure.
 - **Test.** `TestResumedRepeatKeepsCheckpointedChanges` in `test/writeback`. Five of its six cases fail without the fix.
+
+## Closed
+
+A live rebase updates the digest of a resumed change, as a plain one does. `TestResumedRepeatKeepsACheckpointedChangeAfterALiveMerge` in `test/writeback`.

@@ -5,5 +5,5 @@
 - **Cause.** Go's `Run` took `not_found` for a failed unmount.
 - **Fix.** After `not_found` it lists the mounts, as Python's does, and names the mount unless its ID is known to be absent.
 - **Cost.** One more call for each unmount that gives `not_found`.
-- **Limits.** A failed run names the mount that it leaves in place without checking whether another process has discarded it.
-- **Test.** `TestClientDistinguishesEndedMounts` in `test/writeback`. Its last case shows that limit, as an expected failure.
+- **Second fix.** A failed run named its kept mount without a check. The call that removes its TTL now names its ID, and `not_found` clears `kept_path`, in both clients.
+- **Test.** `TestClientDistinguishesEndedMounts` in `test/writeback`.

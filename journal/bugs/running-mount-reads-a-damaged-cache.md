@@ -1,12 +1,44 @@
 # A running overlay mount reads wrong bytes
 
-- **Status:** open.
+- **Status:** open. Once the damage is known, the mount commits no change (`TestKnownDamageRefusesChangesWithoutNewContent`).
 - **Found by:** the developers (models), in a review of their own work.
 - **Trigger:** Overwrite a segment under a complete overlay mount, and read the file (P2). `mounts` reports that and `commit` refuses, unless the damage changed no timestamp, or was repaired with its modification time.
 - **Cause:** The kernel reads segments directly, and verifies nothing.
-- **Why no fix:** A complete mount's reads need no process (M3), so only the kernel could verify them. fs-verity is ruled out for this project, and like dm-verity it cannot cover a segment that still grows.
+- **Why no fix:** A complete mount's reads need no process (M3), so only the kernel could verify them. fs-verity and dm-verity cannot cover a segment that still grows, and [the test kernel has neither](../cache-verity.md).
   That leaves preventing the write. The cache is closed to all but the executor's user, which for an overlay is root, and no mode binds root.
 - **Failed attempt:** On ext4, the immutable flag on a file refused an overwrite. It also refused an append, a new timestamp, a rename and `rm -rf` of the directory, and the append-only flag refused the deletion too.
   So the cache, or a dead executor's data directory, could no longer be deleted (K10, K11). A read-only bind mount refuses deletions likewise. Neither stops corruption below the file system, or root, which can lift both.
+- **Failed attempt:** the cache on its own Btrfs with data checksums, in an image on a loop device with direct I/O, as the pool is. [The figures are below.](#a-cache-on-btrfs)
+  It turns corruption below the file system into `EIO`, but an overwrite through the file gets a new checksum, and the mount reads it.
 - **Avoid it** with the copy backend, which hashes each chunk that it copies. A data directory on a file system with data checksums, such as Btrfs, turns corruption below it into read errors.
 - **Test:** `TestRunningMountReadsADamagedSegment` in `test/knownbugs`, as an expected failure.
+
+## A cache on Btrfs
+
+| under a running mount, on Linux 7.3 | result |
+| --- | --- |
+| bytes of the image change (`TestCorruptionBelowABtrfsCacheFailsTheReadsOfARunningMount`) | `EIO` |
+| the segment is overwritten through its path | **wrong bytes, no error** |
+
+Its speed is not the obstacle. These are three alternating runs of `BenchmarkColdRun -files 40000` (1 GB; 4 EPYC cores; links of 400 MB/s in all), without and with `-btrfs-cache`.
+
+| | ext4 | Btrfs |
+| --- | --- | --- |
+| complete mount, s | 2.04 1.98 2.10 | 2.01 2.00 2.05 |
+| its CPU, s | 3.35 2.91 2.92 | 3.99 3.90 4.26 |
+| on-demand full read, s | 2.45 2.53 2.66 | 2.78 2.74 2.64 |
+| its CPU, s | 7.53 7.88 7.93 | 9.54 8.95 8.80 |
+| full read from disk, s | 0.93 0.65 0.61 | 0.71 0.67 0.69 |
+| its page cache, for each byte | 2.2 to 3.0 | 2.2 |
+
+Btrfs could also stop the overwrite. Mounts would read a file without a name, and the cache would keep a reflink of it under the segment's name. In a script, an overwrite of the named file
+then left the other intact. A reflink first writes its source back: 0.9 s for a new segment of 1 GiB, and 0.28 ms after an append of 8 KiB, which itself takes 0.01 ms.
+
+That was not built, because the image broke three things that hold today:
+
+- When the disk under a sparse image filled, Btrfs became read-only, and stayed so after the space was freed. Running mounts keep it from being mounted again, so no new content could be cached until all of them end.
+  Today that is one retryable `no_space`. The alternatives are to allocate the cache's whole limit, half of the disk, or to grow the image ahead of downloads as the pool does.
+- A file that was overwritten with zeros, synced and deleted was still whole in the image. A purge would have to trim the image, as it does the pool's.
+- Running mounts hold the one image, so deleting the cache would free no space until the last of them ends, not only the segments that each reads.
+
+A machine without Btrfs or loop devices would keep the bug. A data directory on Btrfs gives the first table's `EIO` without any of these costs.

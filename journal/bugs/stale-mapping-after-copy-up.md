@@ -1,6 +1,6 @@
 # A read-only mapping shows old bytes
 
-- **Status:** open.
+- **Status:** a limit of overlayfs.
 - **Found by:** the developers (models), in a review of their own work.
 - **Trigger:** On the overlay backend, a file is mapped before its first open for writing.
 - **Cause:** The mapping refers to the lower file, and overlayfs does not move it at the copy-up. Commits save the new bytes.

@@ -14,7 +14,7 @@
 
 **Test.** `TestOutputCommittedWithoutItsInputIsStale` in `test/writeback`.
 
-## Open: an undeclared output
+## A limit: an undeclared output
 
 **Trigger.** A script's output is committed beside another run's change of its input.
 

@@ -5,7 +5,9 @@ and another commit deletes it. The resumed mount's rebase conflicts, and `--thei
 
 **Cause.** A Git directory is merged by content, in which only the mount has changed the ref.
 
-**Why no fix.** Dropping its paths like other files would remove objects that the mount's later commits need, and G4 forbids dropping a ref that only one side has.
+**Why it stayed open.** Dropping its paths like other files would remove objects that the mount's later commits need, and G4 forbids dropping a ref that only one side has.
 A merge of refs by history was not tried.
 
-**Test.** `TestTheirsKeepsACheckpointedGitBranch` in `test/writeback`, as an expected failure.
+## Closed
+
+[Only one copy of a checkpoint commits](../copy-groups.md), whatever it does with its files. The rebase is `superseded`. `TestRebaseFencesASupersededMount` in `test/writeback`.

@@ -43,8 +43,6 @@ Marking takes one `syncfs`, and 4 KiB for each file until it is truncated or del
 - A file without a sentinel extent that is rewritten at its size or above stays refused until `touch -a`. A crash while the extent is allocated can leave its file a new mtime.
 - On a shared file system, a writeback error that another program's `syncfs` has seen while the executor was dead. The kernel keeps no record of it.
 
-**Tests.** `TestFilesWithUnfinishedWritebackNeedAConfirmation`, `TestLiveRebaseRefusesATornFile`, `TestMetadataChangeDoesNotConfirmATornFile`, `TestChangeThatKeepsTornBytesConfirmsNothing` and the others of `test/fault/tornfiles_test.go`.
-`TestTornFileIsCommittedAfterAnExtension` shows the file that was overwritten and extended, as an expected failure.
+**Closed.** All of the above is deleted: [the whole mount is fenced](../shutdown-digest.md) after a reboot, unless it has the digest of an orderly stop.
 
-The stricter check had weakened two older tests. An empty file refused the whole commit of `TestEditThatAPowerLossToreIsNotCommitted`, whatever became of the edits, so it now also commits each edit alone.
-`TestSizeLimitHoldsThroughRebaseRestartAndPowerLoss` confirmed its files unseen. It now requires the refusal first, and compares the whole saved tree with the mount.
+**Tests.** `test/fault/tornfiles_test.go`. The overwritten and extended file is the case `extended` of `TestNoChangeAfterAPowerLossLiftsTheFence`.

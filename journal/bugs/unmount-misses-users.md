@@ -21,12 +21,12 @@ A first attempt ran one scan for each unmount: 135 to 189 ms of processor time w
 Executors with the same PID namespace, user namespace and credentials now share each scan, [as they do the listing of mounts](../unmount.md). It records each device's only user.
 If that is not the executor, a scan of its own names the process, and exempts the executor's detached clone by its mount ID.
 The scan reads no mappings and passes `AT_STATX_DONT_SYNC`. It skips a process on which a call blocks for 1 s all the same.
-A copy had the same gap. There a link's path is looked up below the copy's root, and its file handle gives the whole path if a subdirectory was bound.
+A copy had the same gap. There a link's path is looked up below the copy's root, and if a subdirectory was bound, its inode number is compared with those of the copy. That walk needs no privilege, and runs only if a process uses such a mount.
 
 **Cost of the scan.** It takes 32 to 35 ms on four threads, and 64 to 69 ms of processor time (`BenchmarkProcessScan`, three runs; 810 processes with 2,200 threads on 32 cores at a load of 55).
 An overlay's unmount or rebase waits for the scan in progress, a pause of up to 50 ms, and the next scan. Shared scans overlap only if one takes over 2 s. It was not measured with 1,000 executors.
 
-**Not covered.** Without root: other users' processes, and a detached bind mount of a copy's subdirectory.
+**Not covered.** Without root: other users' processes, which `/proc` hides. That is a limit of the product.
 In a detached bind mount: a process that has only a mapping or a deleted file of a copy, and one that the scan skips as blocked.
 
 **Tests.** `internal/executor/snapshot/backends/users_test.go` and `test/knownbugs/detachedreader_test.go`.

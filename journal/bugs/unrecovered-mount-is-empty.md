@@ -14,7 +14,7 @@ and [so does a mount that finds this mode without a record](mount-point-stays-cl
 
 **Cost.** Two renames for each mount after a reboot, and one `chmod` for each mount; not measured. A shell that was in the directory before the mount gets `EACCES` until it enters it again.
 
-**Not covered.** Root, until the executor has started, or if the target is itself a mount point or on a full disk. No mode binds root. The immutable flag would stop its writes but not its listing,
+**Not covered.** Root, until the executor has started, or if the target is itself a mount point or on a full disk. No mode binds root. [The immutable flag](../run-root.md#tried-and-not-kept) stopped its writes but not its listing,
 and `rm -rf` could then not delete the directory. The kernel mounts a directory only on a directory, so the placeholder cannot lie beneath the mount.
 
 **Tests.** `TestUnrecoveredMountFailsEveryAccess`, `TestMountPointDeniesAccessBeforeTheExecutorStarts`. `TestMountIsEmptyBeforeTheExecutorStarts` shows root's case as an expected failure.

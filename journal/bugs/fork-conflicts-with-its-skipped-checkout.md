@@ -1,0 +1,10 @@
+# A fork's merge conflicts with its own skipped checkout
+
+**Symptom.** The source has a private checkout. A first merge moves `main`. The fork's own checkout then moves to `fix`, and a second merge skips that. After one more commit to `fix`, the third merge conflicts on `.git`.
+One mount would save all three. Nothing is lost, and the source is unchanged.
+
+**Cause.** A fork records only its last merged generation. The merge finds what that one skipped by comparing it with the source generation, from which `main` has moved, and so takes the checkout for saved.
+
+**Why it is open.** The checkout that the merges last saved is in no recorded generation. Taking the head's would overwrite other commits' edits of tracked files. A fix needs a second mark, which pins another generation.
+
+**Test.** The expected failure `TestForkConflictsWithItsSkippedCheckout`.

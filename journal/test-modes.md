@@ -1,0 +1,34 @@
+# Test modes and failpoints
+
+## Problem
+
+`go test ./...` took 9 minutes on 32 cores and 129 minutes of processor time, and CI took 29 minutes. Every commit test
+started its own processes. Nine test files patched source text, and each variant needed a build.
+
+All figures are single runs on a 32-core Xeon VM that other jobs shared.
+
+## Design
+
+- One `testcluster.Cluster` runs its nodes as goroutines or, with `-tags integration`, as processes. Both use the same command line, sockets and files.
+- The tag is a constant that fixtures check. File headers were rejected: a file's tests differ in what they need, and its helpers serve other files.
+- A failpoint's handler always runs in the test. A node in the same process finds it in its context, and another process connects to a Unix
+  socket that is named after the failpoint, so it survives restarts. That client exists only with `-tags failpoints`. Without the tag a point costs 4.7 ns.
+- Mutation testing and the adjustable wall clock must change source, so they are the tool `test/mutate`.
+
+## What each change gained
+
+| change | measure | before | after |
+| --- | --- | --- | --- |
+| concurrent CI stages, shared clusters, a PID namespace for each package | CI, without installation | 29 min | 18 min |
+| concurrent subtests without `t.Parallel`; leftover mounts discarded | `test/writeback` on processes, processor time (`-parallel` 16, then 8) | 2,053 s | 1,202 s |
+| the same, one shared storage node, less garbage collection | `test/writeback` in-process, two cores | 482 s | 232 s |
+| long waits and workloads only with the tag | `go test ./...`, two cores, with linking | 447 s | 311 s |
+| at least four scenarios at once | `test/writeback` in-process, two cores | 168 s | 109 s |
+
+## Wrong guesses
+
+- Cluster starts and copies of the executable were not the main cost: a copy was 1.3% of a profile. An unmount on the copy backend was 35%,
+  because it reads the descriptors of every visible process, so its cost grows with the clusters that are alive.
+- Goroutines alone were not enough. A parent of parallel subtests releases its slot, so over 20 tests stayed open until the package ended.
+- A fixture that skips at the first `Kill` cannot skip a subtest whose parent owns the cluster. Such a subtest calls `RequireIntegration` itself.
+- A node in the test's process has process ID 0 in its file, so a test that lowered its descriptor limit lowered its own.
