@@ -59,3 +59,12 @@ Python's blocking `mount` cannot know that a `with` follows. Giving every mount 
 
 An unmount after a cancelled mount can overtake it. `CancelMount` names the call's request ID, which the executor remembers, so the order does not matter.
 anyio cancels every wait of a cancelled task, so the Python client runs its clean-up in a step that absorbs cancellations and polls the socket itself. It needs no import of anyio, and spins the loop for those milliseconds.
+
+## Measurements
+
+On a shared 32-core AMD EPYC VM at a load average of 90 to 140, with three storage nodes on loopback. Run each with `go test -tags integration ./test/writeback -v` and the flags below.
+
+| flags | result |
+| --- | --- |
+| `-run DrainedRuns -drained-runs 50 -drained-bytes 20000000` | 50 runs with 20 MB of random changes each are drained in 2.5 s (one run). After the executor is destroyed, each commits or conflicts elsewhere as it would have. |
+| `-run '^$' -bench 'Checkpoint$' -benchtime 300x -count 3` | Five small files: the median checkpoint takes 7.5 to 8.6 ms, and the median commit 7.7 to 8.2 ms. |

@@ -76,3 +76,12 @@ fresh pack, about twice as much as another node.
 Compaction runs in both; only the second expires, marks and sweeps. p99 per run: 223, 143 and 165 ms against 163, 196 and 219. The medians differ by 19%,
 and the goal is under 20%, but the spread is larger than the difference. The p50 rose in each pair, by about a quarter. On a 32-core VM the same comparison gave
 147, 115 and 51 ms against 73, 47 and 47, which shows only the noise of that host and the order of the runs.
+
+## Later measurements
+
+On a shared 32-core AMD EPYC VM, with five storage nodes. Run each with `go test -tags integration ./test/retention -v -timeout 0` and the flags below.
+
+| flags | result |
+| --- | --- |
+| `-run Churn -churn 35m` | With 233 MB live, 9.7 GB committed and `--retention 30s`, no node held over 0.68 GB of packs, 12 MB of state or 0.66 GB of memory. After `gc`, each held 1.015 times its share of the live bytes. |
+| `-run Cold -commits 100000` | A cold mount of 30 MB after 100,000 commits takes 1.11 to 1.17 times as long as after a fresh import. |

@@ -58,7 +58,7 @@ Alternately, with 80,000 files in one directory, three seeds, c0bf5ff against 67
 
 ## The limits
 
-Every step passed at 2,000,000 entries and at 128 GiB when it first ran to its end; [limits.md](../docs/limits.md#at-the-limits) has the figures. The runs exposed the repeated
+Every step passed at 2,000,000 entries and at 128 GiB when it first ran to its end; [the last section](#at-the-limits) has the figures. The runs exposed the repeated
 copying in `gc`, and reading the code for them the slow refusal. The disks had 24 GB, so the 128 GiB are sparse files.
 
 ## Apply is unchanged
@@ -76,3 +76,22 @@ Every result and every record was equal. A cluster that the first version had wr
 - **A one-file commit in a fresh overlay mount** of an 80,000-file directory, once 147 ms, was not reproduced: it takes as long as in a small one.
 - `diff --json` of 1.7 million paths takes 21 s, against 6 s through the Go client. Encoding explains 4 s of the difference; the rest was not traced.
 - An executor needs about 1.3 kB a file to import a tree, and 1.4 to 1.8 kB to rename one.
+
+## At the limits
+
+`go test -tags integration ./test/peers -run '^$' -bench Limits -benchtime 1x -timeout 1h` runs these workspaces, each exactly at a limit, and checks their content.
+Single runs through the Go client, on the overlay backend, on one 8-core machine with five storage nodes:
+
+| | 2,000,000 entries, half of them empty files | one sparse file of 128 GiB, with 512 MiB of distinct chunks | 128 GiB of distinct chunks, nearly all zeros |
+| --- | --- | --- | --- |
+| `create` | 52 s | 127 s | 98 s |
+| refusal of a `create` with one more entry or byte | 7.1 s | 7 ms | 0.3 s |
+| cold `mount` | 16 s | 0.8 s | `no_space` in 0.6 s, with a cache of 64 GB |
+| one-file `commit` | 6 ms | 12 ms | |
+| refusal of a `commit` past the limit, alone or after another one | 3 ms, 6 ms | 3 ms, 9 ms | |
+| `commit` of the renamed top directory | 86 s | 1.3 s | |
+| `gc`; `verify` | 8.9 s; 20 s | 0.6 s; 0.7 s | 0.7 s; 36 s |
+| `export` | | | 194 s |
+| peak memory of an executor; of a storage node | 2.7 GB; 1.6 GB | 0.3 GB; 0.5 GB | 0.3 GB; 0.3 GB |
+
+Not run: 128 GiB of incompressible data, a mount that fills a cache of that size, and the copy backend at either limit.

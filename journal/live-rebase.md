@@ -70,7 +70,7 @@ The target is twice a warm mount for 20 files in LARGE. These are medians in ms 
 By the trace, the sync was 8 ms, and the second capture 8 ms. A volume is an ext4 in ordered mode, so starting the writeback is enough before the renames.
 Any other file system still syncs first. Copying up early gained nothing in total, and stays because it shortens the freeze.
 
-**The target is missed** for a client that is already connected: see [the measurements](../docs/long-runs.md#measurements). What remains, in ms:
+**The target is missed** for a client that is already connected: see [the measurements](#measurements). What remains, in ms:
 
 | read the head | plan | copy up about 45 directories, beside writing the files | freeze | check the paths and their users | rename |
 | --- | --- | --- | --- | --- | --- |
@@ -86,3 +86,28 @@ A property test gives a live and a plain rebase the same random edits, and compa
 - A directory that the run had replaced by one of equal content stayed replaced after upstream's files came into it, and caused a false conflict.
 
 In the ten-minute run of 150 runs, a commit became visible after 44 ms at the median and 269 ms at p99 while the machine had a load of 110 to 340. On the idle machine it took 11 and 17 ms.
+
+## Measurements
+
+On a 32-core AMD EPYC VM with Linux 7.3, the overlay backend and three storage nodes. Ranges are over three runs, of medians unless they say otherwise.
+
+```sh
+go test -tags integration ./test/longrun -run '^$' -bench LiveRebase -benchtime 25x
+go test -tags integration ./test/longrun -v -run 'Freezer/overlay/v2/Saves' -saves 1000
+go test -tags integration ./test/longrun -v -run Memory -runs 150 -duration 10m -faults 20 -timeout 20m   # needs 6 GB of disk
+go test -tags integration ./test/longrun -run Agrees -seeds 100
+```
+
+| a commit of 20 files in LARGE (80,000 files, 2 GB) | Go client | command line, on a busy host |
+| --- | --- | --- |
+| a warm mount of it | 6.8 to 9.8 ms | 38 to 64 ms |
+| a live rebase onto it | 17.5 to 18.6 ms, of which 4.2 to 4.4 ms frozen | 47 to 74 ms |
+| the same, in a mount that follows 50 such commits | 23 to 25 ms | |
+
+A 1.2 MB SQLite database under 100 transactions a second was saved 1,000 times in each of two journal modes. Every save succeeded at the first try, passed
+`integrity_check` and had every earlier transaction. With the machine at a load above 100, the run was frozen for 3 ms at the median, 22 ms at p99 and at most 53 ms.
+On a machine of its own, over 300 saves, that was 1.7 to 2.7 ms, 5.9 ms and 8.6 ms.
+
+150 runs on three executors appended to one JSON Lines file and updated their keys of one JSON file, with 20 commits a second and a live rebase after each.
+In ten minutes with 20 kills and pauses of storage nodes and executors, 12,172 commits lost and duplicated nothing, and no run was rerun.
+Outside the faults, a run that follows commits with `watch` saw one 11 ms after its proposal at the median, and 17 ms at p99. That is one run, on an otherwise idle machine.

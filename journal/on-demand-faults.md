@@ -57,7 +57,7 @@ The 6.12 guest crashed once during the freezer tests, with an `int3` oops at a p
 freezer switched its static key. The four interrupted jobs passed in a new guest.
 
 A loop device over a complete segment has one worker for each cgroup, which copies every page. That is the likely reason why eight threads read local bytes three times
-slower than from files ([the figures](../docs/backends.md#the-cost-of-loop-devices)). It was not profiled.
+slower than from files ([the figures](#the-cost-of-loop-devices)). It was not profiled.
 
 ## Not covered
 
@@ -68,3 +68,14 @@ The server holds an ending mount until the reads that it knows of have ended. Re
 Under the race detector, a Go program that read lost content through `mmap` on a loop device repeated one fault for minutes. The executor needed over 10 ms to learn again
 that the chunk was gone. The likely cause is Go's preemption signal, which arrives that often and restarts the fault before the kernel's second, final attempt.
 Timeouts already failed their repeats at once. Now a range that the executor has refused does too, for one second.
+
+## The cost of loop devices
+
+Both paths ran on Linux 7.3, on a 32-core AMD EPYC VM with a load average of 121 to 179 from other work. The workspace has 30,000 files and 750 MB, on one storage node
+on the same machine. Each figure is the median and range of five alternating runs, in seconds, with every file's checksum compared.
+
+| | release 1e12859, whose mounts are complete | files | loop devices |
+| --- | --- | --- | --- |
+| cold mount and 100 scattered reads | 2.1 (0.9 to 2.7) | 0.9 (0.7 to 1.3) | 0.9 (0.7 to 1.1) |
+| cold mount and a full read by 8 threads | 2.2 (1.3 to 2.4) | 3.7 (3.0 to 6.4) | 5.2 (4.0 to 11.3) |
+| first full read of local bytes by 8 threads | 1.2 (0.5 to 2.7) | 1.0 (0.5 to 1.2) | 2.9 (1.8 to 3.5) |

@@ -95,3 +95,12 @@ So after 100 ms the caller probes the next tracker, and gives up on the first af
 ## Switches
 
 `--peer-upload-rate` is off because a cap on one relay slows every executor after it. `--no-peer-sharing` is off for the figures above.
+
+## Traffic and memory
+
+| case | result | command (`go test -tags integration ./test/fanout -v ...`) and hardware |
+| --- | --- | --- |
+| 150 cold mounts of 30 MB on 150 executors | Storage sends 3.03 times the compressed size (153 without sharing); an executor receives 1.01 times. | `-run Copy -executors 150 -bytes 30000000 -targets`; 8 EPYC cores |
+| the same with 1 GB of random bytes, on 155 machines with 200 Mbit/s links | The slowest mount takes 1.37, 1.42 and 1.54 times size / bandwidth. Storage sends 3.1, 3.1 and 4.1 times the size. | `snapws mount` on each; one-core virtual machines |
+| one line appended to a 200 MB file | The commit writes 568 kB to sockets and files. A stale executor receives 271 kB. | `-run Append` |
+| executor memory | 239 MB at most in a cold 3 GB mount. With 301 workspaces just mounted, 482 MB, and 93 MB after 20 s idle. | `-run - -bench Memory` |

@@ -57,3 +57,12 @@ so that directory has a plain rule, and a change of `[core]` no longer counts as
 | 30,000 | 1 file, 5,000 outputs | 541 (350-708) | 422 (353-455) | 344 (225-466) |
 
 The proof parses two indexes and hashes one, which grows with the repository: up to about 70 ms for 30,000 files at that load. A mount whose `HEAD` is unchanged reads nothing for it.
+
+## The benchmark of jobs
+
+`snapws bench jobs` gave:
+
+| repository | saved without a rerun | their commits |
+| --- | --- | --- |
+| Express, with its 1,313 tests under coverage | 32 of 32 | median 51 ms, longest 80 ms, in one run on a shared 32-core VM |
+| generated | 32 of 32 | median 0.46 s, longest 1.1 s, in one run at a load average of about 300 |

@@ -57,4 +57,15 @@ One run on a loaded machine, with 100 files and a change of one, in ms. The comm
 | Python | 4 | 5 | 9 | 5 | 5 | 17 | 11 | 16 |
 | TypeScript | 18 | 8 | 7 | 14 | 14 | 17 | 14 | 13 |
 
-Large inputs are timed only through the command, in [the docs](../docs/proposals.md#measured).
+Large inputs are timed only through the command, [below](#measurements).
+
+## Measurements
+
+Through the command line, on 4 cores of a shared AMD EPYC VM with one storage node, three runs each. The large workspace has 45,912 files, and the work adds 10,000 files of 10 KB of random bytes.
+
+| | one small file | large |
+| --- | --- | --- |
+| the commit of a `run`; its proposal | 7 to 10 ms; 5 to 7 ms | 470 to 540 ms; 630 to 730 ms |
+| `diff --checkpoint`; `cat --checkpoint` | 16 to 21 ms; 16 to 18 ms | 110 to 130 ms; 100 to 110 ms |
+| `merge --checkpoint`; with `--dry-run` | 23 to 24 ms; 18 to 21 ms | 730 to 900 ms; 730 to 850 ms |
+| `merge --fork` | 23 to 27 ms | 720 to 820 ms |

@@ -50,3 +50,14 @@ The counter costs one point lookup per inline chunk, 8 reads in place of 7 for a
 An older workspace's counter lacks a constant, as its keyed sum does, so the same entry completes both, and until then it is summed. `usage` of 15,000 workspaces takes 0.20 to 0.24 s.
 
 The limit is not a path rule, because a client of the last release replaces all rules and would remove it.
+
+## Time to erase
+
+On a shared 32-core AMD EPYC VM at a load average near 30, with three storage nodes on loopback.
+
+| `go test -tags integration ./test/purge -v` with | result |
+| --- | --- |
+| `-run UsageLists -workspaces 15000` | `snapws usage --json` takes 0.20 to 0.24 s. |
+| `-run NoFile` | With 4 MB of packs, the running storage nodes are done after about 1 s, and the executors, which poll every 2 to 6 s, within 6 s. |
+
+With five storage nodes at a load average above 100, a purge that rewrote 300 MB of packs and cancelled a refused commit's upload had an empty `remaining` after 20 s (one run).

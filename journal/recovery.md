@@ -88,6 +88,12 @@ on a shared machine with a load average of up to 340.
 At least 1,000 schedules each with 1, 2, 4 and 9 nodes passed too. The override is covered by scripts only, since it promises no safety
 that a random schedule could check.
 
+```sh
+go test ./test/simulator -run Random -schedules 100000 -timeout 1h          # for each of 3 and 5 nodes
+go test ./test/simulator -run Random/5 -seed 1776 -schedules 1 -trace-schedule -v
+go run ./test/mutate                                                        # each removed safeguard must be caught
+```
+
 ## The checks can fail
 
 `-mutations` rebuilds with one safeguard removed, through `go test -overlay`, and requires the named tests to fail.

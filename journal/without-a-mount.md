@@ -3,7 +3,7 @@
 ## The problem
 
 To show one file, a back end had to mount the workspace: a log entry, the whole manifest, cache files that a purge must then erase, and a directory in which
-a run's symbolic link leads to the host's files. To notice a commit, a run had to poll the log. The figures are in docs/without-a-mount.md.
+a run's symbolic link leads to the host's files. To notice a commit, a run had to poll the log.
 
 ## cat and ls
 
@@ -52,3 +52,19 @@ past `Binary files differ`, and joins that header with the next file's.
 
 The history checker judges a put as the commit of a mount of its base. Each of five patched binaries fails it: a read without a barrier, an ls that lists tombstones,
 a cat of the newest content under an older number, a put that ignores its base, and a watch that drops one generation in twenty.
+
+## Measurements
+
+Ranges over six runs of `go test -tags integration ./test/nomount -run '^$' -bench . -benchtime 100x -large`, through the Go client, with five storage nodes on one 32-core AMD EPYC VM.
+The file calls use a workspace of 2 GB in 80,000 files, and each `cat` reads another file of up to 16 KiB on an executor that has nothing of it.
+
+| call | median | p99 |
+| --- | --- | --- |
+| commit of one file on a warm mount, for comparison | 3.4 to 4.3 ms | 7 to 10 ms |
+| `cat`, which fetches 166 KB on average | 5.2 to 5.9 ms | 27 to 37 ms |
+| `put`, with the manifest cached | 7.2 to 8.9 ms | 15 to 23 ms |
+| from a commit's result to its event on another executor, 1 watcher | 0 ms | 0.5 to 2.2 ms |
+| the same, 150 watchers | 1.0 to 1.1 ms | 3.5 to 7.2 ms |
+
+The p99 of `cat` is the first one in a zone, for which a storage node loads the workspace's pack indexes. The watchers of one executor share one request
+to storage for each commit. A commit costs that executor 2 ms of processor time with 1 watcher, and 5 ms with 150.
