@@ -1,6 +1,6 @@
 # Known bugs
 
-[The README](../README.md#known-issues) lists every open bug, and links to its file in [bugs/](bugs/), which has the cause, the attempts and the test.
+[docs/known-issues.md](../docs/known-issues.md) lists every open bug, and links to its file in [bugs/](bugs/), which has the cause, the attempts and the test.
 That directory also has the fixed bugs, which show where to look for more. IDs such as P1 are those of [promises.md](promises.md), whose last section lists the limits that the documents state.
 
 ## Limits of fixes

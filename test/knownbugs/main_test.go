@@ -1,4 +1,4 @@
-// Package knownbugs shows each open bug of the README's known issues, as an expected failure.
+// Package knownbugs shows the open bugs of docs/known-issues.md, as expected failures.
 package knownbugs
 
 import (
