@@ -1,12 +1,15 @@
 package cache
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quillfern/snapws/internal/platform/retry"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -31,7 +34,7 @@ func checkLostSegment(cacheDirectory string, reference *pb.CacheSegmentReference
 		return fmt.Errorf("%w: %w", ErrUnverifiable, err)
 	}
 	defer directory.Close()
-	descriptor, err := unix.OpenByHandleAt(int(directory.Fd()), unix.NewFileHandle(reference.GetHandleType(), reference.GetHandle()), unix.O_PATH|unix.O_CLOEXEC)
+	descriptor, err := openByHandle(directory, unix.NewFileHandle(reference.GetHandleType(), reference.GetHandle()))
 	if errors.Is(err, unix.ESTALE) {
 		return nil // The inode was freed, so no mount reads it.
 	}
@@ -44,4 +47,18 @@ func checkLostSegment(cacheDirectory string, reference *pb.CacheSegmentReference
 		return fmt.Errorf("%w: segment %x was written to and removed", ErrDamaged, reference.GetId())
 	}
 	return nil
+}
+
+var openByHandlePolicy = retry.Policy{InitialDelay: 100 * time.Microsecond, MaxDelay: 50 * time.Millisecond, Timeout: 10 * time.Second}
+
+// openByHandle repeats the call after ENOMEM, which ext4 also returns while it creates another file with the handle's inode number.
+func openByHandle(directory *os.File, handle unix.FileHandle) (descriptor int, err error) {
+	err = openByHandlePolicy.RunAttempts(context.Background(), func() error {
+		descriptor, err = unix.OpenByHandleAt(int(directory.Fd()), handle, unix.O_PATH|unix.O_CLOEXEC)
+		if errors.Is(err, unix.ENOMEM) {
+			return err
+		}
+		return retry.MarkPermanent(err)
+	})
+	return descriptor, err
 }
