@@ -40,7 +40,7 @@ Two zones were cut off in turn for 8 s, and the third lost what it sent for 8 s.
 | cluster | mounts | at exactly the generation heard of | stale, by messages | stale, by clocks |
 | --- | --- | --- | --- | --- |
 | 1e12859 | 7,981 | 5,700 | 0 | 2,976 |
-| 0c752da | 7,949 | 5,779 | 0 | 3,012 |
+| a development build before 4c9567c | 7,949 | 5,779 | 0 | 3,012 |
 
 So skewed clocks produce such reports, and no mount was stale. For the 72% that showed exactly the known generation, one generation less would have been caught.
 

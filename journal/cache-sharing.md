@@ -9,7 +9,7 @@ Projects with equal dependencies share most of their bytes, and an executor fetc
 | Looking up each chunk in another workspace's index | Not built. That index also has the chunks of its forks, which may belong to other tenants. |
 | **Searching the newest manifests of four recent workspaces, and copying** | Chosen. |
 
-With 40,000 equal files and 1 GB, in [alternating runs](../docs/performance.md#cold-runs), the links carried 0.8% of the bytes, and a cold full read took 2.30 s instead of the same build's 2.95.
+With 40,000 equal files and 1 GB, in [alternating runs](earlier-figures.md#cold-runs), the links carried 0.8% of the bytes, and a cold full read took 2.30 s instead of the same build's 2.95.
 The read is bound by the processor, so the gain is mostly in traffic.
 
 The download starts after the search, which may load four workspaces. That delay was not measured for sources that have nothing in common. Reads of missing content do not wait for it.

@@ -53,7 +53,7 @@ and the image's lookups queued behind that. With 256 lookups for each hold, the 
 The whole, on a quiet machine (AMD EPYC, 32 cores): LARGE, five storage nodes over loopback, and a new executor process on four cores with an empty disk.
 The time is that of `snapws mount`, of which the command's own start is about 15 ms. The builds alternated, with six mounts in each run.
 
-| ms | before (4e5e7a7) | after (b3939bc) |
+| ms, in development builds before 4c9567c | before | after |
 | --- | --- | --- |
 | median of mounts 2 to 6, in three runs | 552, 468, 580 | 235, 228, 269 |
 | the first mount after storage's restart, which scans | 509, 485, 470 | 282, 356, 351 |

@@ -27,7 +27,7 @@ Two gaps remain: a second death before the new standby has the state, which take
 
 EROFS opens its devices once, and FUSE passthrough is chosen at that opening. Only a loop device can change its file. An image's devices are all files or all block devices, so the whole layer goes through loop devices.
 
-40,000 files and 1 GB, with the links of [the cold runs](../docs/performance.md#cold-runs), which need 1.71 s. Each row is the worse of two iterations, on one machine, in sequence and not alternating.
+40,000 files and 1 GB, with the links of [the cold runs](earlier-figures.md#cold-runs), which need 1.71 s. Each row is the worse of two iterations, on one machine, in sequence and not alternating.
 
 | seconds | 100 files | every file | its processor time |
 | --- | --- | --- | --- |

@@ -161,6 +161,8 @@ a minority, a majority, an executor or a device server; `SIGKILL` of the last tw
 | exit 3, 75, 76 | A refused line, generation or fork never appears. A repeat after 76 gives one result, which is applied once. |
 | the end of a run | `verify` is clean. An emptied executor mounts every workspace exactly, with its peers and two storage nodes killed. |
 
+The hashes in this table and the later ones that the repository lacks name development builds, which were squashed into 4c9567c.
+
 | commit | seed | duration | faults | calls | trees compared (mounted incomplete) | appends saved / refused | forks, of both kinds | restores | deletions | large files | resolved after 76 | violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 7ff50a0 | 1 | 40 s | 13 | 1,538 | 127 (38) | 499 / 41 | 37 | 14 | 32 | 26 | 143 | 0 |

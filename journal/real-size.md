@@ -1,6 +1,6 @@
 # On-demand mounts at real size
 
-[docs/performance.md](../docs/performance.md#real-size) has the current figures and the method. This entry has two rounds of measurement, and what the figures do not show.
+[earlier-figures.md](earlier-figures.md#real-size) has these figures and their method. This entry has two rounds of measurement, and what the figures do not show.
 
 ## What was run
 
@@ -8,6 +8,7 @@ Each row had its own 29 machines, which ran both builds one after the other, on 
 Five such clusters and ten single machines ran at once and may have shared hosts. The release's p99 was 8 to 10 s here and 19 s in an earlier measurement on other
 machines with another trace, so ratios against that figure would flatter the result.
 
+The hashes below, but for the release's, name development builds that were squashed into 4c9567c, and no longer exist.
 The new build was 7ff50a0 for seed 2, and 4ed69b6 with the first half of 79486ee for seeds 1 and 3, the agent profile and the forks. The rows without gaps and without
 hints, and the light load, used 32e3a27. The single-machine tables used 506fd32, and `Shapes` used 4ed69b6.
 Of the LARGE rows, the burst and the capped prefetch used 79486ee, and the others 7ff50a0.

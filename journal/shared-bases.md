@@ -2,7 +2,7 @@
 
 ## Problem
 
-A fork copied every row of its source: 0.9 s at 80,000 files and 12 s at 800,000 ([performance](../docs/performance.md) of the first release).
+A fork copied every row of its source: 0.9 s at 80,000 files and 12 s at 800,000 (`docs/performance.md` at 1e12859).
 `commit --to-fork` sent the whole manifest. An executor that held the parent downloaded all of it again for the fork, because the cache was keyed by workspace.
 Agent platforms fork a template for each attempt, so all of that is on a run's path.
 

@@ -135,7 +135,7 @@ p99 per run: `baseline` 126, 191 and 117 ms; commit 3b198ff 147, 115 and 51 ms. 
 workspaces are small and warm. The gains above are in large imports and cold mounts, which it does not exercise. In the same runs 3b198ff had a p99 of
 499, 137 and 148 ms at 200 runs a second, 215, 110 and 133 ms at 300, and 5 to 8 s at 400.
 
-Other runs of the figures in `docs/performance.md`, each on another 8-core VM: at 111 runs a second, a p99 of 83 ms (7ba5918); p99 per run against git,
+Other runs of the figures that `docs/performance.md` had then, each on another 8-core VM: at 111 runs a second, a p99 of 83 ms (7ba5918); p99 per run against git,
 830 ms against 6,937 (ef204b8); 150 sustained writers, 4,477 a second against etcd's 8,355; and another workspace's p99 in a storm, 85 ms against 23 idle (7ba5918),
 which misses the target of 2x that two other runs met. A second trace at 0867dd6 gave snapws a p99 of 1,001 ms; git's half of it was not read before its machine was released.
 
@@ -156,6 +156,6 @@ This time the ranges of the p99 do not overlap: it is 40% lower on the warm work
 ## Ratios depend on the host
 
 The table of steps used to mix figures of several runs. It now has three whole runs of 4394b01, in which five ratios that single runs had met are missed at least once.
-A warm LARGE mount took 21 ms on a quiet host (229x git, at 0ed6d75), and 24, 30 and 33 ms in these runs, while git stayed between 3.5 and 4.7 s. We did not profile the slower runs;
+A warm LARGE mount took 21 ms on a quiet host (229x git, in a development build before b44a071), and 24, 30 and 33 ms in these runs, while git stayed between 3.5 and 4.7 s. We did not profile the slower runs;
 our guess is that a step of a process start and a few wake-ups suffers more from a busy host than one of seconds. Subversion's LARGE steps did not finish in the one run that included it, apart from the import.
 Three more traces of the main number ran on a machine that turned out to have other load and a nearly full disk, and were discarded unread.

@@ -9,7 +9,7 @@ The last release promises that they need neither.
 
 **Fix.** A mount is complete unless it has `--lazy`, in `mount`, `run`, the benchmark and both clients. The tests that had on-demand mounts by default ask for them, so their workload is unchanged.
 
-**Cost.** A cold mount waits for the whole workspace again: 1.9 s in place of 0.3 s for 2 GB, in [the measurements](../../docs/performance.md#steps).
+**Cost.** A cold mount waits for the whole workspace again: 1.9 s in place of 0.3 s for 2 GB, in [the measurements](../earlier-figures.md#steps).
 
 **Test.** `TestDefaultMountNeedsNoOtherProcess` in `test/ondemand`.
 

@@ -12,7 +12,7 @@
 
 **Rejected on paper.** Destroying the spares at a purge misses a volume that another mount has taken. Trimming at release does not clear the journal.
 
-**Cost.** Each mount uses a new volume, which the pool creates in the background; four are kept ready. Not measured. At the brief's 50 runs an hour on an executor,
+**Cost.** Each mount uses a new volume, which the pool creates in the background; four are kept ready. Not measured. At the requirements' 50 runs an hour on an executor,
 a used volume had usually expired before the next mount anyway.
 
 **Tests.** `TestEndedVolumeIsListedUntilItIsDestroyed` in `internal/executor/snapshot/volume` is deterministic. It replaces the test of reuse.
