@@ -177,7 +177,7 @@ snapws config notes --label owner=ana`,
 	addSizeLimitFlag(flags, &maxBytes, "max-bytes", "refuse a commit that grows the sum of the file sizes beyond `BYTES`; 0 removes the limit")
 	labels = addLabelFlag(flags, "set the label `KEY=VALUE` and keep the others; KEY= removes it (repeatable)")
 	flags.StringArrayVar(&changes.Atomic, "atomic", nil, "paths matching `GLOB` conflict as a group and are never merged (repeatable)")
-	flags.StringArrayVar(&changes.Regenerable, "regenerable", nil, "paths matching `GLOB` take upstream's version under --merge (repeatable)")
+	flags.StringArrayVar(&changes.Regenerable, "regenerable", nil, "paths matching `GLOB` are saved unless another commit came first (repeatable)")
 	flags.StringArrayVar(&changes.RegenerableIfIgnored, "regenerable-if-ignored", nil,
 		"a match of `GLOB` is regenerable if .gitignore ignores it and Git tracks nothing there (repeatable)")
 	addNameFlag(flags, &changes.GitCheckout, "git-checkout", "`MODE` is shared, or private to save only the refs and objects of a run that ends on another branch")
