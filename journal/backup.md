@@ -62,3 +62,14 @@ root's writes with a link. So only the files change owner. A restore as root cov
 
 Every founding node downloads each erasure-coded pack whole to compute its own shard, so a restore reads the backup
 up to N times. Restores are rare, and the nodes work in parallel.
+
+## Details
+
+[The manual](../docs/backup.md) has the rules. These hold too:
+
+- Backups are ordered by a sequence number, not by the time in their names, and one with missing objects does not count toward `N`.
+- `--keep` never deletes a backup of another cluster, and keeps a damaged record until `N` complete backups exist.
+- The restored cluster records the missing part of a damaged pack as a lost pack, so its backups list that while a retained file needs it, or a fork keeps a base that has such a file.
+  A backup reuses the location's copy of a lost pack. After any purge, it keeps only the chunks of that copy which its files have, and fails if the copy is corrupt.
+- Throttling and server errors are retried for 95 s. A request that moves less than 16 KiB in 24 s is cancelled and repeated.
+- An executor that keeps running with a new identity treats its mounts as after a loss, and one that restarts refuses the new cluster.

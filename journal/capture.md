@@ -51,3 +51,27 @@ The larger tree is deeper, so the same edits copy up more directories.
 `TestRerunsOfACounterAreSerialized` failed once under the race detector, in three runs of the whole suite under it: a commit was `busy` for 210 ms on a file that the test had closed.
 Parallel tests in that process were starting their clusters. A child has its parent's descriptors from its fork until its exec, so the likely cause is a child that was slow to get there.
 That was not reproduced. A Go supervisor that writes files and starts processes has the same race, so `Commit` now waits for `syscall.ForkLock`, which Go holds during that interval. The test is unchanged.
+
+## Details
+
+[The manual](../docs/backends.md) has the rules. These hold too:
+
+- Each image starts at a random inode number, and a copy avoids an inode that its executor used for other content in the same second, so programs that trust `stat` data notice a change of equal size and time.
+- An executor recognizes another executor's mount by the extended attribute `security.snapws-root.*` or `user.snapws-root.*` of its root, and a copy also by the empty file `.snapws-mount-*` beside it.
+  A bind mount of a mount's subdirectory counts as inside that mount. For a copy outside a run root, the executor must be able to reach the copy's root.
+- Open files are found with fanotify, or else with leases. If neither works for a changed file, the commit is `permission_denied`. `snapws doctor` tests this.
+- The executor calls `fsync` for each changed file and directory, and reads the files back.
+  It calls `syncfs` instead for more than 256 files or 16 MiB, or if the last one was over 10 s ago. The mounts of the pool share one every 5 s.
+  That waits for the other mounts of the pool, or without a pool for all programs on the file system, where a new mount also calls it, at most every 10 s.
+- After a restart, a copy asks storage before it first reports that it has no changes.
+  If the data directory is older than the mount's last commit, the answer is `base_expired`.
+- Mounting the file system again counts as a reboot, and so does unmounting every overlay of a killed executor.
+  A new mount namespace does too, except on ext4, XFS and Btrfs with `/sys/fs`.
+- Before a commit, the executor hashes the files that are closed, not excluded, and unchanged for 300 ms.
+- It uploads their new chunks early, if those exceed 1.5 MiB, up to 256 MiB between two commits. Storage deletes what no commit uses after ten minutes.
+  `executor --no-early-upload` turns it off.
+- Once a mount has written 512 paths, inotify lets a capture skip those that nobody has opened or changed.
+  The executor uses at most a quarter of `fs.inotify.max_user_watches` and `max_user_instances`.
+  Without watches, as on tmpfs or Linux 6.1, a capture examines every written path.
+- Base files have inode numbers above 2^53, which are spaced so that JavaScript's numbers stay distinct.
+  For that, each entry takes 4 KiB of disk and page cache in its image, or 1 KiB in a workspace of at least 4,096 entries that needs no loop devices.

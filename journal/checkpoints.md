@@ -68,3 +68,17 @@ On a shared 32-core AMD EPYC VM at a load average of 90 to 140, with three stora
 | --- | --- |
 | `-run DrainedRuns -drained-runs 50 -drained-bytes 20000000` | 50 runs with 20 MB of random changes each are drained in 2.5 s (one run). After the executor is destroyed, each commits or conflicts elsewhere as it would have. |
 | `-run '^$' -bench 'Checkpoint$' -benchtime 300x -count 3` | Five small files: the median checkpoint takes 7.5 to 8.6 ms, and the median commit 7.7 to 8.2 ms. |
+
+## Details
+
+[The manual](../docs/checkpoints.md) has the rules. These hold too:
+
+- A checkpoint uploads only the chunks that neither the mount's generation, its commits nor its previous checkpoint has.
+  After a restart of the executor, the first one uploads the others again.
+- A checkpoint's `generation` is the one that the mount pins, which a live rebase does not change.
+  An overlay that resumes it keeps the holes of changed files, and the links among them.
+- A commit with `--accept-superseded` supersedes a winner that has committed only with `--path`.
+- In a drain, a mount without changes gets no checkpoint, and fails with `history_lost` if storage may have lost its commit.
+- The clean-up of a cancelled call takes at most 5 s a call, and does not wait for an executor that has been silent for 2 s.
+  After `--timeout` or the deadline of a Go context, its calls share 5 s, or 1 s if the executor is silent, and each later one is only sent.
+  The executor completes them without the caller.

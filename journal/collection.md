@@ -85,3 +85,15 @@ On a shared 32-core AMD EPYC VM, with five storage nodes. Run each with `go test
 | --- | --- |
 | `-run Churn -churn 35m` | With 233 MB live, 9.7 GB committed and `--retention 30s`, no node held over 0.68 GB of packs, 12 MB of state or 0.66 GB of memory. After `gc`, each held 1.015 times its share of the live bytes. |
 | `-run Cold -commits 100000` | A cold mount of 30 MB after 100,000 commits takes 1.11 to 1.17 times as long as after a fresh import. |
+
+## Details
+
+[The manual](../docs/retention.md) has the rules. These hold too:
+
+- Compaction runs after 1,024 inline chunks, 8 MiB of them or 16 new packs, and an hour after 32 KiB of inline chunks. It moves inline chunks into packs.
+  It merges packs under 8 MiB geometrically. It rewrites packs when a cold mount would read over 1.1 times the newest generation plus 1 MiB.
+- A pack that `n` workspaces share is rewritten only by one that uses under 85%/`n` of it. Each node runs one automatic pass at a time, or eight over small workspaces.
+  They copy at most 64 MiB/s, and pause for three times their duration, up to 30 s.
+- A full pass needs memory in proportion to the workspace's retained chunks.
+- In a chain of more than four forks, one copies what its nearest ancestors changed; a generation from before format version 2 is copied whole.
+- A mount that release 1e12859 made also gets `base_expired` if its first commit after the upgrade has a precondition or an atomic group, and is over 4,096 generations behind.

@@ -74,6 +74,17 @@ On loopback, 256 MiB took 0.79 (`put`) and 1.14 (`cat`) times as long as through
 
 The audit line is within the noise: a Python `cat` through the socket took 3.15, 2.82 and 2.67 ms on release 53cc2b5, and 3.09, 2.60 and 2.55 ms with it.
 
+## Details
+
+[The manual](../docs/gateway.md) has the rules. These hold too:
+
+- An upload counts at its unpacked size: the decompressed archive or the files' sizes, plus 2 KiB and 8 times the length of its path and link target for each entry, also for a directory that a path only implies.
+- If an operator forks across prefixes, the other name is removed from `log`, `watch` and errors.
+  A purge's `remaining` has one entry without a name for each kind of holder that it hides, and gives no checkpoint IDs.
+- A `watch` ends with `not_found` once its workspace has another name.
+- A purge does not wait for a gateway, which keeps no content, and manifests only in memory for about a minute.
+- A token's `nbf` may be a minute ahead. A mount's cgroup may not overlap that of a mount which the token does not reach.
+
 ## Tracing
 
 Nodes only continue a caller's trace. Starting their own would trace every heartbeat and poll, or need a list of exceptions.

@@ -47,3 +47,14 @@ two SHA-1 passes and the write. Hash maps of dependencies and inodes were half o
 
 A cold `git status` takes three times a plain directory's. A trace on php-src shows that it reads, one after the other: `HEAD`, `config`, `packed-refs`, the index (3.2 MB),
 the pack's index and the pack, `info/exclude`, and each `.gitignore`. Each can be a miss. The index keeps its `TREE` extension, which lets Git skip the unchanged trees.
+
+## Details
+
+[The manual](../docs/git.md) has the rules. These hold too:
+
+- The stored index has a fingerprint in place of each clean file's `stat` data, and no untracked cache or fsmonitor state. Git accepts it, and reads each file once.
+- A fingerprint holds while the file keeps its content, its modification time and the attributes that may match it.
+  If the file has the very bytes of its blob and no attribute converts it, the content is enough.
+  It never is if the repository's configuration has `core.attributesFile` or an `include`.
+- An incomplete overlay converts the index at its first read, a complete one in the first mount after it or a clean file has changed, and a copy in each mount.
+  A mount hashes up to 16 small files whose fingerprint no longer holds.

@@ -45,3 +45,13 @@ Reverting the unselected paths in the captured tree would have left the rest of 
 would then vouch for the saved content of a file that the run had edited and staged.
 
 The last release ignores unknown fields, and would have saved everything. So the clients send paths with a call of their own, which it refuses.
+
+## Details
+
+[The manual](../docs/git.md) has the rules. These hold too:
+
+- A change of `[extensions]` counts as one of any other file.
+  So does each change of a `config` with a continued line, or a header that has a dot, an escape or a setting beside it.
+- The checkout of each work tree is one atomic group: `HEAD`, the index, an operation in progress (`MERGE_*`, `*_HEAD`, `BISECT_*`, `rebase-*`, `sequencer`, and meanwhile `ORIG_HEAD` and `AUTO_MERGE`), and every branch that the base or either side has checked out or is rebasing there.
+  An index with unchanged entries is no change.
+- Commits that change one repository take its reservation in order, with two attempts each. The mount does not see the other side's refs until a rebase.

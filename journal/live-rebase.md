@@ -111,3 +111,13 @@ On a machine of its own, over 300 saves, that was 1.7 to 2.7 ms, 5.9 ms and 8.6 
 150 runs on three executors appended to one JSON Lines file and updated their keys of one JSON file, with 20 commits a second and a live rebase after each.
 In ten minutes with 20 kills and pauses of storage nodes and executors, 12,172 commits lost and duplicated nothing, and no run was rerun.
 Outside the faults, a run that follows commits with `watch` saw one 11 ms after its proposal at the median, and 17 ms at p99. That is one run, on an otherwise idle machine.
+
+## Details
+
+[The manual](../docs/long-runs.md) has the rules. These hold too:
+
+- A live rebase drops a lock file, socket or FIFO if upstream deletes its directory or takes its name.
+  It separates a hard link whose name upstream changes, or gives another time than the other names.
+- An ordinary rebase keeps hard links among the changed files of an overlay, and separates the others.
+- In the pool, and on Btrfs, F2FS and ZFS, a live rebase syncs that file system while the run is frozen.
+- A cgroup that has been removed has no process, so the call proceeds.

@@ -26,3 +26,16 @@ With five voters, one leaving and two down, three run, but a pack needed three h
 I1 needs only that the pack is durable now and after each removal. The first removal from an odd count lowers `f`, and the second does not, so exactly one leaving holder may count.
 A seeded test checks that for every order of removals. Uploads and repairs use a leaving node only when too few others answer, so an ordinary removal places packs as before.
 Cancelling a removal would also have freed the operator, but commits would have stopped until someone did.
+
+## Details
+
+[The manual](../docs/deployment.md) has the rules. These hold too:
+
+- The leader logs the target. `snapws cluster status` shows the node as joining or leaving, and new packs satisfy both the old and the new `f`.
+- When every pack qualifies, the leader promotes or removes the node. Before a pack loses a shard without a replacement, the other holders reread theirs.
+- Mounts and commits continue throughout, also while `f` nodes are down: where a removal lowers `f`, the leaving node takes one shard of a pack if too few others answer.
+- Executors learn the new membership at once, through a long poll, and keep it in `members.json` in their data directory.
+  They drop an address only if a node that knows a leader omits it.
+- A node can be added while a disk is full, or while a dead voter holds up a removal. If every survivor of an override is leaving, their removals are canceled.
+- A change is refused if one zone would hold a majority of a multi-zone cluster, unless it lowers that zone's share, which is how a cluster leaves a single zone, or removes a member that is down.
+  It waits while a majority of the resulting voters is not running.

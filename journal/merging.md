@@ -94,3 +94,17 @@ Two attempts hold only while the leader stays and holders keep their reservation
 A call without a deadline gives up once storage has been unavailable for 10 s, counted from its first failure. A queued commit that failed over once, and
 then waited that long on the new leader, gave up at the next change. The count now restarts after an attempt that outlasted a poll while other nodes
 reported a leader. An attempt that timed out or never connected does not restart it, or an executor that cannot reach the leader would wait forever.
+
+## Details
+
+[The manual](../docs/conflicts.md) has the rules. These hold too:
+
+- A precondition's path is resolved in what the mount last saved, or else its base. It covers each symbolic link on the way or below it, and what that leads to.
+  It need not exist, and a link that another commit puts on its way is a change.
+- A byte order mark belongs to no line. The side that added or removed it decides.
+- Regenerable files and Git directories are exempt from the conflict on a file that both sides deleted.
+- In a rebase, a file or link in place of a directory that `--ours` would create again is a conflict of its own.
+  An atomic group or a replaced directory is taken from one side as a whole, except for Git directories.
+  A choice for a path below a replaced directory is a conflict on that directory, unless the choices cover every change that would be dropped.
+  A directory that the run created again with equal content counts as replaced from its first change, also after a commit. A rebase before that change ends this.
+- Empty and regenerable files, Git directories, and files whose content remains at a new path need no `--deletions`.

@@ -87,3 +87,10 @@ something to save. A run that conflicts is executed again. Round trips are the `
 - There are 20 to 32 more generations. The likely cause is runs that only use the tools, and save outputs that an earlier commit had to omit; I did not trace them.
 - In one early execution of 40 runs, one run was stale. The workload then let a run edit a module, keep its size, and import it, which Python misses in any directory
   if the second is also equal. Such a run now removes that module's bytecode. I did not confirm that this was the cause.
+
+## Details
+
+[The manual](../docs/times.md) has the rules. These hold too:
+
+- A commit lists at most 1,024 yielded times under `skipped`. A rebase drops later changes of omitted paths.
+- The new time of an incoming file is not a change. It is saved only by a commit that also saves outputs, which may predate the rebase.

@@ -59,6 +59,10 @@ freezer switched its static key. The four interrupted jobs passed in a new guest
 A loop device over a complete segment has one worker for each cgroup, which copies every page. That is the likely reason why eight threads read local bytes three times
 slower than from files ([the figures](#the-cost-of-loop-devices)). It was not profiled.
 
+On ext4, Debian 12's 6.12.124 and 6.1.197 ran the backend suite, all of `test/ondemand`, and the tests of live rebases and of both freezers, but not the fault suite.
+6.1's overlayfs reports no opens to inotify, so the tests of watches skip there. Those runs predate the pool and the on-demand default.
+With both, `doctor`, a default mount (which was complete), a lazy one and a commit ran on Debian's 6.1.0-61.
+
 ## Not covered
 
 The server holds an ending mount until the reads that it knows of have ended. Requests that are still queued in a loop device, beyond its 128, are unknown to it.

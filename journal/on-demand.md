@@ -53,6 +53,17 @@ The kernel destroys a mount in the thread that closes it last, and waits there f
 executor is then stopped, the process cannot exit, while only its successor can fetch the content. So an ending mount's descriptor goes to the server, which closes
 it once the reads that were waiting have ended. `TestKilledReaderBlocksNeitherUnmountNorRestart` has the schedule.
 
+## Details
+
+[The manual](../docs/on-demand.md) has the rules. These hold too:
+
+- An executor that has no manifest of the workspace reads it from up to 16 storage nodes at once, in one round trip and about 47 bytes for each entry.
+  Each node scans its part once for all executors that ask for that generation, and keeps 64 MB of parts. `snapws_storage_manifest_part_scans_total` counts the scans.
+  Another node is asked for a part that has not begun to arrive after 60 ms.
+- The kernel reads the device server through loop devices, if the machine has those. Each switches to its segment's own file when that is complete, and then bypasses the server.
+  A scan reads up to 2 MiB ahead, across files, so a read can also wait for the content of its neighbours.
+  A new mount therefore first fetches those neighbours that no mount on its executor has in its generation, since storage may collect them.
+
 ## Small differences are fetched at once
 
 Under 4 MiB, a mount downloads what it lacks and is complete. Checking that a source is reachable (P5) takes the same round trips, and a plan for every small commit

@@ -111,6 +111,20 @@ With one silent node a replicated read takes 1.67 to 1.91 s.
 A node that loses to a hedge is tried last for 2 s, doubling to 16 s. With 0.5 s the same read took up to 2.5 s, probably because
 the period ended during the transfer and new spans went to the silent node again.
 
+## Details
+
+[The manual](../docs/redundancy.md) has the rules. These hold too:
+
+- A commit of 160 KiB or more for each node is striped: it is cut into a pack for each node, and all nodes get equal shares, even if a zone then lacks a replica of some packs.
+- Shards of 4 MiB or more bypass the page cache, so a node sends them no faster than its disk reads.
+- An overloaded node answers `busy` within 250 ms, and the executor retries.
+  Large uploads, small uploads and reads have separate limits, so imports and cold mounts do not delay a commit.
+  A pack above 4 MiB instead waits in a node's queue for 1 s at a time, before any of it is sent, and retries busy nodes for 5 minutes while it keeps the replicas that it has.
+- Compaction and re-encoding may use the space that a node keeps free for the log, down to 0.5% of the disk or 64 MiB, for one pack at a time, if the result is no larger than what it replaces.
+  Compaction leaves packs that forks share until there is room.
+- A pack is collected or re-encoded: Its files are deleted at the next sweep: within a minute, or a minute for each 120,000 packs of a larger catalog.
+- A node has a shard that the catalog lists for another: It deletes the file once the listed holders have reread theirs.
+
 ## Old memberships
 
 An executor learns of membership changes by polling. In between it would upload too few replicas, and not know the holders

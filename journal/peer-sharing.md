@@ -96,6 +96,22 @@ So after 100 ms the caller probes the next tracker, and gives up on the first af
 
 `--peer-upload-rate` is off because a cap on one relay slows every executor after it. `--no-peer-sharing` is off for the figures above.
 
+## Details
+
+[The manual](../docs/cache.md) has the rules. These hold too:
+
+- A download is cut into batches of 2 MiB. Each storage node and up to eight peers have two or three in flight, so a faster source serves more.
+- Executors tell the workspace's tracker which chunks their reads waited for. It keeps the latest 4,096 of these read hints in memory.
+  A cold mount at once requests those that were reported twice. Hints need peer sharing.
+- A download of at least 512 KiB asks the tracker for sources, and again each second.
+  It gets up to five holders in its zone, and the executors that began the same download just before it.
+  Those relay verified chunks while they are still downloading, so storage sends about one copy per zone to simultaneous mounts, or two if their runs read everything on demand.
+  An executor serves up to 64 requests at once.
+- A silent peer costs 3 s; twice that if it was delivering; 15 s if it claims to wait for its own source.
+  The tracker stops offering a peer after 7 s without an announcement.
+- A slow peer is left when a batch takes 3 s. While storage is a source too, a batch that takes 100 ms more than three times the mean goes elsewhere.
+- A dead tracker costs nothing, and a silent one 0.4 s once, or up to 2 s if the next tracker is slow too. Storage may send more copies.
+
 ## Traffic and memory
 
 | case | result | command (`go test -tags integration ./test/fanout -v ...`) and hardware |

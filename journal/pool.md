@@ -57,3 +57,12 @@ One `fallocate` beyond the headroom fails. A stopping executor leaves at least 1
 - **`fstrim` would deallocate the pool,** so it is in no mount table. A purge trims it on purpose, and allocates the holes again at once.
 - **`mkfs.btrfs` fails** if any mounted loop device of the machine is being detached, and a fresh machine lacks it: there an executor used the copy backend, and a warm run took 180 ms.
   So the executor writes a template of 9 kB with new UUIDs, sizes and checksums.
+
+## Details
+
+[The manual](../docs/size-limits.md) has the rules. These hold too:
+
+- The file takes 48 MiB until the first mount, and at least 256 MiB from then on. It returns the space of ended mounts within about 30 s.
+  The headroom takes at most half of the space beyond the reserve.
+- A sync of the pool waits for all of its mounts' writes. With Linux 6.2 and a writable `/sys`, the executor bounds those at 256 MiB.
+- If Btrfs turns read-only, new mounts go to a new pool. An executor that has overlay mounts and cannot make a pool serves them, and refuses new writable ones.

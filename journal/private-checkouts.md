@@ -66,3 +66,12 @@ The proof parses two indexes and hashes one, which grows with the repository: up
 | --- | --- | --- |
 | Express, with its 1,313 tests under coverage | 32 of 32 | median 51 ms, longest 80 ms, in one run on a shared 32-core VM |
 | generated | 32 of 32 | median 0.46 s, longest 1.1 s, in one run at a load average of about 300 |
+
+## Details
+
+[The manual](../docs/git.md) has the rules. These hold too:
+
+- The executor runs no Git. It compares the index with the branch's commit, and hashes each changed file, so only bytes that the saved repository has are skipped.
+  Of a file's mode it compares what Git does: the owner's executable bit.
+- A pattern with a named class such as `[[:digit:]]`, other punctuation than `._~#` in a class, or `**` inside a name ignores nothing.
+  As an exception, it ends the effect of all patterns before it.

@@ -61,3 +61,21 @@ On a shared 32-core AMD EPYC VM at a load average near 30, with three storage no
 | `-run NoFile` | With 4 MB of packs, the running storage nodes are done after about 1 s, and the executors, which poll every 2 to 6 s, within 6 s. |
 
 With five storage nodes at a load average above 100, a purge that rewrote 300 MB of packs and cancelled a refused commit's upload had an empty `remaining` after 20 s (one run).
+
+## Details
+
+[The manual](../docs/purge.md) has the rules. These hold too:
+
+- Nodes erase all purges that are waiting in one round, and storage nodes pause for as long as a round took, up to 10 s.
+  Each call reads the ancestry of all workspaces twice.
+- Packs that have any dead chunk are rewritten: those of the workspace, of the forks that copied it, and of the source of a `commit --to-fork`.
+  Their uploads that no commit has named within 20 s are cancelled, and sent again.
+- An executor asks storage about its cached generations of the same root, drops those that are not retained, and rewrites that root's segments that have dead chunks.
+- An unknown name and `discard-lost` do that for every cached root, and compact the whole state. An executor that was down for over 7 days may also check every root.
+- A fork keeps the whole generation that it started from, also files that it has deleted since.
+  So if its source is gone, its own purge lists each fork of that source which has overwritten or deleted an inherited file.
+- Storage knows the lost or expired source of a `commit --to-fork` only by the name under which it was mounted.
+  So each purge of an unknown name lists the fork until the next declaration, in which `--fork WS=NAME` says that the source had that name.
+- Until `discard-lost`, a cache keeps a lost generation, which may be the only copy, unless you purge its own workspace.
+  `delete --purge` of a lost workspace erases it on each executor that used it under that name.
+- Results recorded by release 1e12859 keep their commit messages until the retention ends.

@@ -61,3 +61,11 @@ The memory does not depend on the count. `snapws version` of the same binary alr
 A page's point reads now run on eight goroutines. On an idle 32-core machine, `BenchmarkList` of 30,000 then took 0.57, 0.49 and 0.52 s, against the release's 0.34, 0.33 and 0.36.
 The reads are mostly blocks that are not cached, because IDs are random. Copying each head's time into the table of names would remove them, at the cost of a write in every commit.
 A first measurement gave 84 MiB, because the `ru_maxrss` of a child includes its parent's memory before the `exec`. A commit reads one more cached record, 9 in place of 8.
+
+## Details
+
+[The manual](../docs/tenants.md) has the rules. These hold too:
+
+- A commit that adds nothing is accepted at any usage if it reduces the number of entries, and adds at most 4 KiB of metadata beyond what its deletions need.
+- `list` reads pages of 1,000 and `usage` of 3,000, each current when it is read. `created_time` is absent if generation 1 was collected before format version 4.
+- A fork that copied its source, as every fork did before format version 2, counts the packs that it shares.

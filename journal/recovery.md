@@ -15,6 +15,23 @@ An early randomized model on the Raft library, without snapshots, membership cha
 
 The six schedules that break weaker rules are scripts in `test/simulator/scenario_test.go`.
 
+## The protocol
+
+At every start, the node draws a random boot ID, and keeps Raft stopped until either
+
+- **(a)** the other members commit its boot ID, and the leader reports its term `T` and log position `P`; or
+- **(b)** every other voter that is not demoted, recovering or not, answers a poll. `T` and `P` are the highest answers.
+
+It then starts in a term above `T`, which forces an election. It neither campaigns while its log is behind `P`, nor votes for a
+candidate that is. Whenever there is no leader it repeats (b) and replaces `P`. It has caught up once it has applied an entry of a
+term above `T`; until then it answers no reads. Messages from and to its earlier boots are dropped.
+
+A node that is behind the start of the leader's log downloads a snapshot of the state. The download resumes after an interruption of
+up to a minute, also across a restart of the receiver, and the source keeps the log that follows it.
+
+`--max-stale-disks N` lets (b) omit voters that have not answered after a second, as long as these add up to at most `f`: `N`, the omitted voters,
+and those that are catching up from an empty or corrupt log.
+
 ## Why a majority is not enough after a full stop
 
 Take five nodes, A to E, and two histories. In both, all nodes lose power, and only E stays down.

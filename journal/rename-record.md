@@ -103,3 +103,14 @@ Three alternating runs of the command, in milliseconds, on 32 cores at a load of
 One run in CI lost 2 of 70 moves, each followed by `rmdir` of its source directory. The listener finds an event's mount by walking up from that directory, when it reads the event.
 An overlay first moves a directory into its work directory, and deletes it there. In between, the directory exists and is below no mount's root, so the event was dropped as another program's.
 A directory below a mount's `work/work` now belongs to that mount.
+
+## Details
+
+[The manual](../docs/path-rules.md) has the rules. These hold too:
+
+- Under `--merge` upstream's version of a regenerable path wins a rebase, and a regenerable directory in which upstream wrote is not deleted.
+  One in another deleted directory is deleted with it, and conflicts if upstream moved, `put` or named it there, if upstream wrote it in a commit that renamed or deleted such a file, or if it has the name or bytes of a file that upstream removed.
+  It may also conflict if that commit removed over 256 outputs.
+- The record passes through rebases and checkpoints. After a gap, a move whose old path exists again is an overwrite.
+- The nearest path of `--save` and `--omit` decides. `--omit` of a file or new directory that would be saved anyway exits 1.
+- In a cache directory without a record, `.pyc` files and Ninja's logs are not saved as stale.

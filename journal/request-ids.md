@@ -39,3 +39,19 @@ A layout that leaves the catalog should be deleted at once, not 10 minutes later
 minute 19. So nodes obey the record for one period, and apply obeys it for two.
 
 The price is that an upload which never reaches the catalog, such as that of a refused commit, stays on disk for 10 minutes.
+
+## Details
+
+[The manual](../docs/request-ids.md) has the rules. These hold too:
+
+- If the cancellation of a commit's flags or a reply's acknowledgement is lost, a Go or Python client repeats it before its next call on the mount.
+- A repeat that lacks the first commit's flags exits 76 in place of 75, so the request stays. If the first had a fork target and never began, one without it is `invalid_argument`, once.
+- `commit` with another key, fork or `--path`: Exits 75 until storage answers, and then once, unless the first was an ordinary commit that was applied.
+- A repeat of an applied commit saves later changes too, except after a replay or `--to-fork`.
+- `snapws log` waits for a large keyed commit that is being published, and refuses one whose executor has stopped.
+- A replayed path is free again once a commit or a rebase finds its change undone.
+  But if the key's first commit is newer than the mount's base, the head still has that change, such as a temporary file that the run has now deleted.
+  While the head differs there, the commit or rebase is a `conflict`, unless the path is regenerable or that commit is replayed too.
+  Until a commit or rebase has freed such a path, `status` lists it and it blocks `unmount`.
+- A repeat of the mount's own commit marks no change as replayed. In a resumed mount, a repeat of the original's last commit marks those made since the resume.
+- A failed run also keeps its mount if `CMD` has not received the result of an applied commit. Repeat that commit at `kept_path`, and unmount it.

@@ -61,6 +61,25 @@ With 300 workspaces of 1 MB and a limit of 30 MB, the largest size sampled under
 (`go test ./test/fanout -run SmallCache -v`). Manifests and logs grow without a reservation, inside a headroom of 1/32 of the limit; a manifest
 larger than that can exceed the limit until the next reservation or background pass, within a second.
 
+## Details
+
+[The manual](../docs/cache.md) has the rules. These hold too:
+
+- Until their eviction, the root and the 63 forks that were used last keep their newest cached generation; a mount of one of them that needs room frees those without mounts.
+- Whole workspaces without mounts are evicted, least recently used first.
+  Those unused for a minute are evicted in advance, to keep a sixteenth of the limit (at most 8 GiB) free.
+- Segments that are at least half dead are rewritten in the background.
+  Live chunks are those of the newest cached generation and of open mounts.
+  A mount or rebase does that first if the workspace's segments exceed its content by a quarter and by a sixteenth of the limit, and then holds only the segments that it reads.
+- Manifests of workspaces without mounts stay in memory up to about 256 MB, and up to 32 MB after 15 s without use.
+  Reading one back from disk takes about 1 ms per 1,000 files. The overlay backend keeps a workspace's images for ten minutes, so that is all that its next mount pays.
+- After a download of 32 MiB or more, an executor faults in up to 1 GiB of page cache (at most a sixteenth of the free memory) for the next one, and keeps it until two minutes pass without such a download.
+  It takes no disk, and the kernel reclaims it without I/O.
+  On a virtual machine that returns free memory to its host, this moves the host's page faults out of cold mounts.
+- A segment is hashed again before its next use if its size, times or inode differ from the recorded ones, after a crash or a reboot, and a minute after the executor has appended to it (at most 16 MiB). inotify reports a write that such an append would hide from the next mount.
+  If it is damaged, or another program has changed even its metadata, its intact chunks are copied to a new segment, and the rest is fetched.
+- Without `--no-catch-up`, an executor follows up to 64 workspaces that it has mounted twice in 5 minutes, and fetches each commit of about 1,000 paths or 16 MiB of growth within 2 s.
+
 ## Memory
 
 The targets are under 1 GB during a 3 GB mount and under 100 MB idle. `go test ./test/fanout -run - -bench Memory` gave a peak of 290 MB, and missed

@@ -68,3 +68,13 @@ A first fix allowed for the lateness of the 2 s timer. That was nearly zero, bec
 
 It still failed in 2 of 12 runs, each time at a change of leader. A leader that stepped down removed its reservations one by one, and each removal granted the next waiter, whose call then succeeded.
 A unit test shows that; stopping or pausing the leader of an idle cluster did not, because the waiting calls end first. A grant now counts only if the reservation still exists and the term is the same, which a read barrier confirms for a rerun.
+
+## Details
+
+[The manual](../docs/reservations.md) has the rules. These hold too:
+
+- A short merge that is overtaken merges again, and `attempts` does not count that. Its executor's next short merges reserve nothing until some have been timely.
+  On a file that is never idle, it then gets one reservation of 2 s in 250 times its merge time, and at least one a minute.
+  A large merge on a slow executor still delays the other writers.
+- A rerun first reserves the paths that conflicted, with each glob of a precondition or an atomic group that matched one, and holds them while `CMD` runs.
+- A rerun's reservation survives a change of leader, as does that of a restore or a large merge after half a second: the new leader holds back the other writers of such a workspace for its first 2 s.

@@ -42,3 +42,13 @@ With a `tbf` queue of 2 Mbit/s, an earlier version's resignation gave a new lead
 
 The older rule, a handover after 2 s without progress, also fired when one large batch took that long to apply everywhere. The successor stalled on the same entries and handed back: nine terms in one test on a starved core.
 The leader now polls its followers during a stall, and needs one that has applied those entries three times as fast. A stalled fsync still suffices by itself, because a quorum has then synced the entry.
+
+## Details
+
+[The manual](../docs/recovery.md) has the rules. These hold too:
+
+- When its proposals take 40 ms or more, the leader keeps a processor busy for 200 ms, and times an exchange of 16 kB with a quorum.
+  If it is short of either, the followers do the same, at most every few seconds.
+  It hands over if enough followers for a quorum are faster, and resigns if the handover takes 200 ms.
+- The leader is short of processor time under 0.65 cores, if those followers have twice as much and at least 0.5.
+  It is short of network with a round trip over 100 ms that its own queue does not explain, if theirs is a quarter of that.

@@ -76,3 +76,13 @@ The fault suite plays transactions on six files and a directory, and Porcupine l
 Without tracking, the same workload fails the checker. Nine runs with different seeds had 84 to 162 accepted and 25 to 62 refused transactions each in the eight that reached this check, and no anomaly.
 
 A fork keeps no record of its runs' reads, so its merge counts every match of the rule.
+
+## Details
+
+[The manual](../docs/tracked-reads.md) has the rules. These hold too:
+
+- An executor of an earlier release cannot mount a workspace that has the rule, and the clients refuse the flag there.
+- A read is recorded by inode, so it counts for the file's path in the workspace under any later name, link or bind mount.
+- A commit validates its reads against the head, and is sent again if a commit in between has changed a directory in which it has read.
+  Storage compares only the names of a listed directory, so that ends after a few attempts.
+  With over 4,096 reads in directories that others keep changing, it can be `busy` after 256.

@@ -73,3 +73,12 @@ A rebase has one commit point: an extended attribute of the new overlay that nam
 
 A thread that waits for a reply from its own process's FUSE server cannot be killed, and keeps `/dev/fuse` open through the shared descriptor table, so the process would never exit.
 That follows from the kernel's code and was not provoked. Creating a lazy overlay therefore runs on a thread without those descriptors, and a lazy rebase writes its changes over a metadata-only image.
+
+## Details
+
+[The manual](../docs/backends.md) has the rules. These hold too:
+
+- A namespace that only inherited the mount, with no process inside, does not count; its copy becomes read-only or disappears.
+  A bind mount that was detached, as by `umount -l`, counts while a process is inside, unless it is of a copy's subdirectory.
+- Executors share those scans through System V shared memory (keys `0x73776d02` and `0x74......`, at most 18 MB), which stays until a reboot.
+- During a rebase an overlay is briefly read-only, and a copy's path is briefly a dangling symbolic link, through which every access fails.

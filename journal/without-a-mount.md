@@ -68,3 +68,12 @@ The file calls use a workspace of 2 GB in 80,000 files, and each `cat` reads ano
 
 The p99 of `cat` is the first one in a zone, for which a storage node loads the workspace's pack indexes. The watchers of one executor share one request
 to storage for each commit. A commit costs that executor 2 ms of processor time with 1 watcher, and 5 ms with 150.
+
+## Details
+
+[The manual](../docs/without-a-mount.md) has the rules. These hold too:
+
+- `git apply` refuses every path in a `.git` directory, so the lines before the first `diff --git` only name those changes.
+  The same holds for the other names that Git reserves: NTFS aliases of `.git` such as `git~1` and `.git.`, and a symbolic link named `.gitmodules`.
+- In a tar archive, the later of two members of one name stands, and a missing directory gets mode 0755.
+  A sparse file of over 4,194,304 extents, or an extended header above 1 MiB, is `limit_exceeded`.
