@@ -7,9 +7,8 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"path/filepath"
-	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -97,24 +96,29 @@ func findInterrupt(signals chan os.Signal) error {
 
 // waitForSignalDelivery returns once no termination signal is pending, and no thread is in the runtime's handler, which blocks all signals.
 func waitForSignalDelivery() {
-	maskPattern := regexp.MustCompile(`(?m)^(?:ShdPnd|SigBlk):\s*([0-9a-f]+)$`)
-	isDelivering := func() bool {
-		paths, _ := filepath.Glob("/proc/self/task/*/status") // The pattern is valid.
-		for _, path := range paths {
-			status, _ := os.ReadFile(path) // The thread may have exited.
-			for _, match := range maskPattern.FindAllSubmatch(status, -1) {
-				if mask, _ := strconv.ParseUint(string(match[1]), 16, 64); mask&(1<<(syscall.SIGINT-1)|1<<(syscall.SIGTERM-1)|1<<(syscall.SIGHUP-1)) != 0 {
-					return true
-				}
-			}
-		}
-		return false
-	}
 	// One pass can read a thread just before it takes a signal that a later read no longer finds pending, so it takes two in a row.
 	for idleCount, deadline := 0, time.Now().Add(signalDeliveryTimeout); idleCount < 2 && time.Now().Before(deadline); idleCount++ {
-		if isDelivering() {
+		if isDeliveringSignal() {
 			idleCount = -1
 			time.Sleep(100 * time.Microsecond)
 		}
 	}
+}
+
+// isDeliveringSignal reports whether a termination signal is pending, or a thread blocks one.
+// It avoids filepath.Glob, which lists each thread's directory, and so makes the kernel create an inode for every file there.
+func isDeliveringSignal() bool {
+	const terminationMask = 1<<(syscall.SIGINT-1) | 1<<(syscall.SIGTERM-1) | 1<<(syscall.SIGHUP-1)
+	threads, _ := os.ReadDir("/proc/self/task") // Without /proc, no delivery is known.
+	for _, thread := range threads {
+		status, _ := os.ReadFile("/proc/self/task/" + thread.Name() + "/status") // The thread may have exited.
+		for line := range strings.Lines(string(status)) {
+			if name, value, _ := strings.Cut(line, ":"); name == "ShdPnd" || name == "SigBlk" {
+				if mask, _ := strconv.ParseUint(strings.TrimSpace(value), 16, 64); mask&terminationMask != 0 {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
