@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -59,6 +60,24 @@ func TestReadIsTrackedUnderEveryName(t *testing.T) {
 		}
 		r.requireReadTracking("exact")
 	}
+}
+
+// The count of files is prime, so the listener's readers cannot divide the batch evenly.
+func TestLargeBatchOfReadsIsExact(t *testing.T) {
+	t.Parallel()
+	const fileCount = 601
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Overlay})
+	cluster.Executors[0].BlockAt("reads.before-batch")
+	var paths []string
+	for index := range fileCount {
+		paths = append(paths, fmt.Sprintf("d/%03d", index))
+	}
+	pathList := strings.Join(paths, " ")
+	w := newWorkspace(t, cluster, "mkdir d; echo 1 | tee d/unread "+pathList)
+	r := w.mountTracked("cat "+pathList, "d/")
+	w.change("echo 2 | tee d/unread " + pathList)
+	r.requireStale(paths...)
+	r.requireReadTracking("exact")
 }
 
 func TestEveryMatchCountsAsReadAfterTheQueueOverflows(t *testing.T) {

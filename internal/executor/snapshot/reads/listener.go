@@ -20,7 +20,11 @@ const (
 	// maxQueuedEventCount bounds the kernel memory of the queue. Beyond it every Record ends, which drops the queue.
 	maxQueuedEventCount = 1 << 20
 	// bufferedEventCount bounds the descriptors that one read opens.
-	bufferedEventCount = 256
+	bufferedEventCount = 32
+	// A batch has one more reader for each eventsPerReader events. The kernel opens a file for each, so a single one falls behind a parallel search.
+	eventsPerReader, maxReaderCount = 64, 8
+	// backlogEventCount is the size of a batch after which the next starts at once. The kernel compares each new event with a part of the queue.
+	backlogEventCount = 256
 )
 
 // A listener passes the events of one fanotify group to the Records of the file systems that they concern. A process has
@@ -29,7 +33,6 @@ type listener struct {
 	mutex sync.Mutex
 	// group is nil without a Record. Its goroutine closes it.
 	group           *int
-	buffer          [bufferedEventCount * unix.FAN_EVENT_METADATA_LEN]byte
 	recordsByDevice map[uint64]*Record
 }
 
@@ -50,14 +53,18 @@ func (l *listener) openGroup() error {
 // serveGroup waits for events only after an empty batch, and not in the runtime's poller. Waking a waiter for each event would double the reader's cost.
 func (l *listener) serveGroup(group *int) {
 	defer unix.Close(*group)
-	for isIdle, isOpen := true, true; isOpen; {
-		if isIdle {
+	for eventCount, isOpen := 0, true; isOpen; {
+		if eventCount == 0 {
 			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(*group), Events: unix.POLLIN}}, int(idleInterval.Milliseconds())) // A failure is an early batch.
 		}
-		time.Sleep(batchInterval)
+		if eventCount < backlogEventCount {
+			time.Sleep(batchInterval)
+		}
 		failpoint.Reach("reads.before-batch")
 		l.mutex.Lock()
-		isIdle = l.group != group || l.readEvents() == 0
+		if l.group == group {
+			eventCount = l.readEvents()
+		}
 		isOpen = l.group == group
 		l.mutex.Unlock()
 	}
@@ -105,51 +112,84 @@ func (l *listener) readEvents() (eventCount int) {
 		return 0
 	}
 	queuedBytes, err := unix.IoctlGetUint32(*l.group, unix.TIOCINQ)
-	remainingCount, processID := int(queuedBytes)/unix.FAN_EVENT_METADATA_LEN, os.Getpid()
-	if err != nil || remainingCount > failpoint.Override("reads.max-queued-events", maxQueuedEventCount) {
+	eventCount = int(queuedBytes) / unix.FAN_EVENT_METADATA_LEN
+	if err != nil || eventCount > failpoint.Override("reads.max-queued-events", maxQueuedEventCount) {
 		for _, r := range l.recordsByDevice {
 			r.addGap()
 			l.removeRecord(r)
 		}
 		return 0
 	}
-	for eventCount = remainingCount; remainingCount > 0; {
-		// The kernel drops an event whose file it cannot open. It ends the read there, and reports only a failure of the first event.
-		requestedCount := min(remainingCount, bufferedEventCount)
-		length, err := unix.Read(*l.group, l.buffer[:requestedCount*unix.FAN_EVENT_METADATA_LEN])
-		if errors.Is(err, unix.EINTR) {
-			continue
-		} else if length != requestedCount*unix.FAN_EVENT_METADATA_LEN {
-			l.addGaps()
-			remainingCount--
-		}
-		for data := l.buffer[:max(length, 0)]; len(data) > 0; data, remainingCount = data[unix.FAN_EVENT_METADATA_LEN:], remainingCount-1 {
-			order := binary.NativeEndian
-			l.dispatchEvent(order.Uint64(data[8:]), int(int32(order.Uint32(data[16:]))), int(order.Uint32(data[20:])) == processID)
-		}
+	// A queued event holds its inode, so no two inodes of a batch share a number, and the order of its events does not matter.
+	var readers sync.WaitGroup
+	var dispatchMutex sync.Mutex
+	readerCount := min(1+eventCount/eventsPerReader, maxReaderCount)
+	for range readerCount - 1 {
+		readers.Go(func() { l.readShare(eventCount/readerCount, &dispatchMutex) })
 	}
+	l.readShare(eventCount/readerCount+eventCount%readerCount, &dispatchMutex)
+	readers.Wait()
 	return eventCount
 }
 
-func (l *listener) addGaps() {
-	for _, r := range l.recordsByDevice {
-		r.addGap()
+// readShare dispatches remainingCount events while it holds dispatchMutex. The queue must have that many beside the shares of concurrent calls.
+func (l *listener) readShare(remainingCount int, dispatchMutex *sync.Mutex) {
+	var buffer [bufferedEventCount * unix.FAN_EVENT_METADATA_LEN]byte
+	events, processID := make([]event, 0, min(remainingCount, bufferedEventCount)), os.Getpid()
+	for remainingCount > 0 {
+		// The kernel drops an event whose file it cannot open. It ends the read there, and reports only a failure of the first event.
+		requestedLength := min(remainingCount, bufferedEventCount) * unix.FAN_EVENT_METADATA_LEN
+		length, err := unix.Read(*l.group, buffer[:requestedLength])
+		if errors.Is(err, unix.EINTR) {
+			continue
+		}
+		hasLoss := length != requestedLength
+		if events = events[:0]; hasLoss {
+			remainingCount--
+		}
+		for data := buffer[:max(length, 0)]; len(data) > 0; data, remainingCount = data[unix.FAN_EVENT_METADATA_LEN:], remainingCount-1 {
+			if e, err := decodeEvent(data, processID); err != nil {
+				hasLoss = true
+			} else if e.mask != 0 {
+				events = append(events, e)
+			}
+		}
+		dispatchMutex.Lock()
+		l.dispatchEvents(events, hasLoss)
+		dispatchMutex.Unlock()
 	}
 }
 
-// dispatchEvent closes descriptor. With xino, every file of an overlay has the device of its root.
-func (l *listener) dispatchEvent(mask uint64, descriptor int, isOwnProcess bool) {
+type event struct {
+	mask uint64
+	file file
+}
+
+// decodeEvent closes the descriptor of the event that starts data. It returns the zero value for an event of processID.
+func decodeEvent(data []byte, processID int) (event, error) {
+	order := binary.NativeEndian
+	descriptor := int(int32(order.Uint32(data[16:])))
 	if descriptor < 0 {
-		l.addGaps()
-		return
+		return event{}, unix.EBADF
 	}
 	defer unix.Close(descriptor)
-	if isOwnProcess {
-		return
+	if int(order.Uint32(data[20:])) == processID {
+		return event{}, nil
 	}
-	if file, err := statFile(descriptor, ""); err != nil {
-		l.addGaps()
-	} else if r := l.recordsByDevice[file.device]; r != nil {
-		r.addEvent(mask, file)
+	file, err := statFile(descriptor, "")
+	return event{order.Uint64(data[8:]), file}, err
+}
+
+// dispatchEvents gives every Record a gap if hasLoss. With xino, every file of an overlay has the device of its root.
+func (l *listener) dispatchEvents(events []event, hasLoss bool) {
+	if hasLoss {
+		for _, r := range l.recordsByDevice {
+			r.addGap()
+		}
+	}
+	for _, e := range events {
+		if r := l.recordsByDevice[e.file.device]; r != nil {
+			r.addEvent(e.mask, e.file)
+		}
 	}
 }
