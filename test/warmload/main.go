@@ -1,5 +1,5 @@
 // Command warmload measures warm runs on a development cluster with one executor and default settings.
-// It uses only the command line and the Go client, so it also builds in a checkout of release 53cc2b5.
+// It uses only the command line and the clients, so it also builds in a checkout of release 53cc2b5.
 //
 // Usage: warmload [flags] SCENARIO...
 package main
@@ -27,6 +27,7 @@ import (
 
 var (
 	binaryPath    = flag.String("binary", "snapws", "the build to measure")
+	clientName    = flag.String("client", "go", "what makes the measured runs: go, python or command")
 	duration      = flag.Duration("duration", 3*time.Second, "length of each measurement")
 	workerCount   = flag.Int("workers", 32, "concurrent runs of the scenario parallel")
 	mountCount    = flag.Int("mounts", 1000, "open mounts of the scenario crowded")
@@ -35,16 +36,13 @@ var (
 )
 
 var scenarios = map[string]func(*cluster) error{
-	"sequential":  func(c *cluster) error { return c.measureRuns("sequential", 2000, 1, c.runWithClient) },
-	"large":       func(c *cluster) error { return c.measureRuns("large", 20000, 1, c.runWithClient) },
-	"command":     func(c *cluster) error { return c.measureRuns("command", 2000, 1, c.runWithCommand) },
-	"python":      (*cluster).measurePython,
-	"parallel":    func(c *cluster) error { return c.measureRuns("parallel", 2000, *workerCount, c.runWithClient) },
-	"parallelcmd": func(c *cluster) error { return c.measureRuns("parallelcmd", 2000, *workerCount, c.runWithCommand) },
-	"crowded":     (*cluster).measureCrowded,
-	"neighbor":    (*cluster).measureNeighbor,
-	"stale":       (*cluster).measureStale,
-	"overload":    (*cluster).measureOverload,
+	"sequential": func(c *cluster) error { return c.measureRuns("sequential", 2000, 1) },
+	"large":      func(c *cluster) error { return c.measureRuns("large", 20000, 1) },
+	"parallel":   func(c *cluster) error { return c.measureRuns("parallel", 2000, *workerCount) },
+	"crowded":    (*cluster).measureCrowded,
+	"neighbor":   (*cluster).measureNeighbor,
+	"stale":      (*cluster).measureStale,
+	"overload":   (*cluster).measureOverload,
 }
 
 func main() {
@@ -66,8 +64,14 @@ func runScenarios(names []string) (err error) {
 	}
 	c := &cluster{directory: directory, socketPath: filepath.Join(directory, "cluster", "executor-0", "socket"), templates: map[int]string{}}
 	c.client, c.phaseMilliseconds = client.New(c.socketPath), map[string]float64{}
+	python := &pythonPool{socketPath: c.socketPath}
+	c.run = map[string]runFunction{"go": c.runWithClient, "python": python.run, "command": c.runWithCommand}[*clientName]
+	if c.run == nil {
+		return errors.Join(fmt.Errorf("-client is %q, expected go, python or command", *clientName), os.Remove(directory))
+	}
 	defer func() {
 		c.client.Close()
+		err = errors.Join(err, python.close())
 		err = errors.Join(err, c.runCommand("dev", "down", "--dir", filepath.Join(directory, "cluster")), os.RemoveAll(directory))
 	}()
 	executorCount := 1
@@ -92,6 +96,8 @@ func runScenarios(names []string) (err error) {
 type cluster struct {
 	directory, socketPath string
 	client                *client.Client
+	// run makes the measured runs.
+	run runFunction
 	// templates maps a number of files to the workspace that has them.
 	templates map[int]string
 	// mutex guards phaseMilliseconds, which has the sums of the Go client's timings.

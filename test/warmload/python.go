@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
+	"sync"
 )
 
 // pythonWorker makes one run for each line of arguments, and prints a line after it.
@@ -21,19 +23,53 @@ with snapws.Client() as client:
         print(flush=True)
 `
 
-func (c *cluster) measurePython() error {
+// A pythonPool has an interpreter for each concurrent run.
+type pythonPool struct {
+	socketPath string
+	mutex      sync.Mutex
+	idle       []*interpreter
+}
+
+type interpreter struct {
+	command *exec.Cmd
+	input   io.WriteCloser
+	output  *bufio.Reader
+}
+
+// takeInterpreter starts one if none is idle.
+func (p *pythonPool) takeInterpreter() (*interpreter, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.idle) > 0 {
+		taken := p.idle[0]
+		p.idle = p.idle[1:]
+		return taken, nil
+	}
 	command := exec.Command(*pythonPath, "-c", pythonWorker)
-	command.Env, command.Stderr = append(os.Environ(), "SNAPWS_SOCKET="+c.socketPath), os.Stderr
+	command.Env, command.Stderr = append(os.Environ(), "SNAPWS_SOCKET="+p.socketPath), os.Stderr
 	input, inputErr := command.StdinPipe()
 	output, err := command.StdoutPipe()
-	if err = errors.Join(inputErr, err, command.Start()); err != nil {
+	return &interpreter{command, input, bufio.NewReader(output)}, errors.Join(inputErr, err, command.Start())
+}
+
+// run is a runFunction.
+func (p *pythonPool) run(workspace, previousPath, previousContent, path, content string) error {
+	taken, err := p.takeInterpreter()
+	if err != nil {
 		return err
 	}
-	lines := bufio.NewReader(output)
-	err = c.measureRuns("python", 2000, 1, func(workspace, previousPath, previousContent, path, content string) error {
-		_, writeErr := fmt.Fprintln(input, workspace, previousPath, previousContent, path, content)
-		_, err := lines.ReadString('\n')
-		return errors.Join(writeErr, err)
-	})
-	return errors.Join(err, input.Close(), command.Wait())
+	_, writeErr := fmt.Fprintln(taken.input, workspace, previousPath, previousContent, path, content)
+	_, err = taken.output.ReadString('\n')
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.idle = append(p.idle, taken)
+	return errors.Join(writeErr, err)
+}
+
+// close ends the interpreters. No run may be in progress.
+func (p *pythonPool) close() (err error) {
+	for _, idle := range p.idle {
+		err = errors.Join(err, idle.input.Close(), idle.command.Wait())
+	}
+	return err
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/quillfern/snapws/client"
 )
 
-const warmupRunCount = 3
+const warmupRunCount, exitCodeRetryable = 3, 75
 
 // A worker makes one run after another on its own workspace.
 type worker struct {
@@ -52,23 +52,27 @@ func runInParallel(count int, function func(index int) error) error {
 	return nil
 }
 
-func (c *cluster) measureRuns(label string, fileCount, workerCount int, run runFunction) error {
-	_, err := c.measureRunsDuring(label, fileCount, workerCount, run, func() error { time.Sleep(*duration); return nil })
+func (c *cluster) measureRuns(label string, fileCount, workerCount int) error {
+	_, err := c.measureRunsDuring(label, fileCount, workerCount, func() error { time.Sleep(*duration); return nil })
 	return err
 }
 
 // measureRunsDuring makes runs until activity returns, and returns their rate.
-func (c *cluster) measureRunsDuring(label string, fileCount, workerCount int, run runFunction, activity func() error) (runsPerSecond float64, _ error) {
+func (c *cluster) measureRunsDuring(label string, fileCount, workerCount int, activity func() error) (runsPerSecond float64, _ error) {
 	workers := make([]worker, workerCount)
 	for index := range workers {
 		workspace, err := c.createWorkspace(fileCount)
 		workers[index] = worker{workspace: workspace, lastPath: getFilePath(0), fileCount: fileCount}
-		for count := 0; count < warmupRunCount && err == nil; count++ {
-			err = workers[index].runOnce(run)
+		for count := 1; count < warmupRunCount && err == nil; count++ {
+			err = workers[index].runOnce(c.run)
 		}
 		if err != nil {
 			return 0, err
 		}
+	}
+	// Concurrent runs start the interpreters that the measurement needs.
+	if err := runInParallel(workerCount, func(index int) error { return workers[index].runOnce(c.run) }); err != nil {
+		return 0, err
 	}
 	executorStart, storageStart, start := c.readProcessorMilliseconds("executor"), c.readProcessorMilliseconds("storage"), time.Now()
 	clear(c.phaseMilliseconds)
@@ -78,9 +82,9 @@ func (c *cluster) measureRunsDuring(label string, fileCount, workerCount int, ru
 			defer hasEnded.Store(true)
 			return activity()
 		}
-		err := workers[index].runOnce(run)
+		err := workers[index].runOnce(c.run)
 		for err == nil && !hasEnded.Load() {
-			err = workers[index].runOnce(run)
+			err = workers[index].runOnce(c.run)
 		}
 		return err
 	})
@@ -143,7 +147,7 @@ func (c *cluster) measureCrowded() (err error) {
 		}
 		processes.Go(func() { _ = process.Wait() }) // cancel kills it.
 	}
-	return errors.Join(c.measureRuns("crowded", 2000, 1, c.runWithClient), c.measureRuns("crowdedcmd", 2000, 1, c.runWithCommand))
+	return c.measureRuns("crowded", 2000, 1)
 }
 
 // measureNeighbor measures runs while another run writes and commits 1 GB.
@@ -152,7 +156,7 @@ func (c *cluster) measureNeighbor() error {
 	if err != nil {
 		return err
 	}
-	_, err = c.measureRunsDuring("neighbor", 2000, 1, c.runWithClient, func() error {
+	_, err = c.measureRunsDuring("neighbor", 2000, 1, func() error {
 		_, err := c.client.Run(context.Background(), workspace, client.RunOptions{}, func(_ context.Context, mount client.Mount) error {
 			file, err := os.Create(filepath.Join(mount.Path, "large"))
 			if err != nil {
@@ -169,7 +173,7 @@ func (c *cluster) measureNeighbor() error {
 // measureOverload starts runs at twice the rate that parallel workers reach, whether or not the earlier ones have ended.
 func (c *cluster) measureOverload() error {
 	const overloadDuration = 10 * time.Second
-	capacity, err := c.measureRunsDuring("capacity", 2000, *workerCount, c.runWithClient, func() error { time.Sleep(*duration); return nil })
+	capacity, err := c.measureRunsDuring("capacity", 2000, *workerCount, func() error { time.Sleep(*duration); return nil })
 	workspaces := make([]string, *workerCount)
 	for index := 0; index < len(workspaces) && err == nil; index++ {
 		if workspaces[index], err = c.createWorkspace(2000); err == nil {
@@ -184,8 +188,8 @@ func (c *cluster) measureOverload() error {
 	err = runInParallel(runCount, func(index int) error {
 		time.Sleep(time.Until(start.Add(overloadDuration * time.Duration(index) / time.Duration(runCount))))
 		path := getFilePath(1 + index/len(workspaces)%1999)
-		err := c.runWithClient(workspaces[index%len(workspaces)], getFilePath(0), "", path, strings.Repeat(rand.Text(), 32))
-		if client.GetCode(err).IsRetryable() {
+		err := c.run(workspaces[index%len(workspaces)], getFilePath(0), "", path, strings.Repeat(rand.Text(), 32))
+		if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && exit.ExitCode() == exitCodeRetryable || client.GetCode(err).IsRetryable() {
 			refusedCount.Add(1)
 			return nil
 		}
@@ -205,7 +209,7 @@ func (c *cluster) measureStale() error {
 	workspace, err := c.createWorkspace(20000)
 	w := worker{workspace: workspace, lastPath: getFilePath(0), fileCount: 20000}
 	for count := 0; count < warmupRunCount && err == nil; count++ {
-		err = w.runOnce(c.runWithClient)
+		err = w.runOnce(c.run)
 	}
 	random, content := mathrand.NewChaCha8([32]byte{1}), make([]byte, fileBytes)
 	for round := 0; round < roundCount && err == nil; round++ {
@@ -217,7 +221,7 @@ func (c *cluster) measureStale() error {
 			return err
 		})
 		time.Sleep(pause)
-		err = errors.Join(err, w.runOnce(c.runWithClient))
+		err = errors.Join(err, w.runOnce(c.run))
 	}
 	if err == nil {
 		fmt.Println("stale      ", w.latencies[warmupRunCount:])
