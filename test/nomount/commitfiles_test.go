@@ -22,7 +22,7 @@ func TestCommitFiles(t *testing.T) {
 	runSubtests(t, testcluster.Config{}, map[string]func(*testing.T, *fixture){
 		"MatchesAModel": testCommitFilesMatchesAModel, "Merges": testCommitFilesMerges, "Preconditions": testCommitFilesPreconditions,
 		"Exclusions": testCommitFilesExclusions, "RequestID": testCommitFilesRequestID,
-		"InvalidChanges": testInvalidChangesCommitNothing, "CommandLine": testCommitFilesCommand,
+		"InvalidChanges": testInvalidChangesCommitNothing, "CommandLine": testCommitFilesCommand, "ReplacedDirectory": testCommitFilesReplacesADirectory,
 	})
 }
 
@@ -123,6 +123,22 @@ func testCommitFilesMerges(t *testing.T, f *fixture) {
 	assert.Equal(t, []any{true, result.Generation}, []any{repeated.Replayed, repeated.Generation})
 	assert.Subset(t, repeated.MergedPaths, result.MergedPaths)
 	assert.Equal(t, expected, f.readAllFiles())
+}
+
+func testCommitFilesReplacesADirectory(t *testing.T, f *fixture) {
+	f.create("mkdir first second && touch first/old second/old")
+	replaceDirectory := func(path string) error {
+		changes := []client.FileChange{{Path: path, Delete: true, Recursive: true}, newWrite(path+"/new", "new")}
+		_, err := f.commitFiles(client.CommitFilesOptions{BaseGeneration: 1}, changes...)
+		return err
+	}
+	f.commit("touch first/added")
+	require.ErrorIs(t, replaceDirectory("first"), client.ErrConflict)
+
+	require.NoError(t, replaceDirectory("second"))
+	_, err := f.commitFiles(client.CommitFilesOptions{BaseGeneration: 1}, newWrite("second/added", ""))
+	require.ErrorIs(t, err, client.ErrConflict)
+	require.Equal(t, map[string]string{"first/old": "", "first/added": "", "second/new": "new"}, f.readAllFiles())
 }
 
 func testCommitFilesPreconditions(t *testing.T, f *fixture) {

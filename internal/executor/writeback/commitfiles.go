@@ -100,6 +100,9 @@ func (w *Writer) CommitFiles(ctx context.Context, mountID id.Mount, pinned *pb.R
 		l.sentPaths[change.File.Path] = true
 	}
 	l.SetBase(storedBase{l, files.Base})
+	if err := l.addSaved(listRecreatedDirectories(files.Base, tree, files.Changes)); err != nil {
+		return nil, err
+	}
 	if files.Stream != nil {
 		progress.From(ctx).Begin("upload", 0)
 		l.early.Early = files.Stream.Finish(pinned.GetWorkspace().GetId())

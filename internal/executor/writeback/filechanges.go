@@ -42,6 +42,17 @@ func applyFileChanges(base manifest.Tree, changes []FileChange, nowNanos int64) 
 	return tree, nil
 }
 
+// listRecreatedDirectories marks the directories of base that changes delete, and that result has again. See replacements.go.
+func listRecreatedDirectories(base, result manifest.Tree, changes []FileChange) (savedPaths []*pb.SavedPath) {
+	for _, change := range changes {
+		original := base.Get(change.File.Path)
+		if change.GetDelete() && original.Kind == manifest.Directory && result.Get(original.Path).Kind == manifest.Directory {
+			savedPaths = append(savedPaths, &pb.SavedPath{Entry: original.ToProto(), DirectoryId: noDirectoryID})
+		}
+	}
+	return savedPaths
+}
+
 // listEntries returns the path's new entry, and then the deletions of its descendants.
 func (c FileChange) listEntries(tree manifest.Tree, nowNanos int64) ([]manifest.Entry, error) {
 	path := c.File.Path
