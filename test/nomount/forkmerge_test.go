@@ -18,6 +18,7 @@ func TestForkMerges(t *testing.T) {
 		"EqualCommitsOfOneMount": testForkMergesEqualCommitsOfOneMount, "Concurrent": testConcurrentForkMerges,
 		"Unchanged": testUnchangedForkMergeMovesTheMark, "Source": testForkMergeNeedsItsSource, "TrackedReads": testForkMergeCountsEveryMatchAsRead,
 		"MountsReads": testForkMergeHasTheGlobsOfItsMounts, "RevertedRead": testForkMergeSeesARevertedRead, "Excluded": testLaterForkMergesSkipExcludedPaths,
+		"RepeatWithoutTheFork": testForkMergeIsReplayedWithoutItsFork,
 	})
 }
 
@@ -67,6 +68,27 @@ func testForkMergesEqualCommitsOfOneMount(t *testing.T, f *fixture) {
 		}
 	}
 	require.Greater(t, longestCount, 5)
+}
+
+func testForkMergeIsReplayedWithoutItsFork(t *testing.T, f *fixture) {
+	f.create("echo start > log")
+	fork := f.fork("fork")
+	fork.commit("echo work >> log")
+	options := client.MergeOptions{Fork: fork.workspace, Commit: client.CommitOptions{RequestID: "merge"}}
+	first, err := f.merge(options)
+	require.NoError(t, err)
+	testcluster.WaitUntil(t, "the fork is deleted", func() bool {
+		_, err := f.writer.Delete(t.Context(), fork.workspace) // It is busy until the merge's pin is released.
+		return err == nil
+	})
+
+	repeat, err := f.merge(options)
+	require.NoError(t, err)
+	require.True(t, repeat.Replayed)
+	require.Equal(t, first.Generation, repeat.Generation)
+	options.Commit.RequestID = "other"
+	_, err = f.merge(options)
+	require.ErrorIs(t, err, client.ErrNotFound)
 }
 
 func testConcurrentForkMerges(t *testing.T, f *fixture) {

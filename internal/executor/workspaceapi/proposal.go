@@ -193,11 +193,18 @@ func (s *Service) Merge(ctx context.Context, request *pb.MergeRequest) (*pb.Comm
 		return nil, err
 	}
 	request.Options.Author = cmp.Or(request.GetOptions().GetAuthor(), s.getAuthor(ctx))
-	merge := s.mergeCheckpoint
-	if request.GetFork() != "" {
-		merge = s.mergeFork
+	merge := s.mergeFork
+	if request.GetFork() == "" {
+		checkpointID, err := ParseCheckpointID(request.GetCheckpoint())
+		if err != nil {
+			return nil, err
+		}
+		merge, request.Checkpoint = s.mergeCheckpoint, checkpointID.String()
 	}
 	response, err := merge(ctx, request)
+	if apierror.HasCode(err, apierror.NotFound) || apierror.HasCode(err, apierror.BaseExpired) {
+		response, err = s.writer.ResolveMissingProposal(ctx, request, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -207,9 +214,7 @@ func (s *Service) Merge(ctx context.Context, request *pb.MergeRequest) (*pb.Comm
 // mergeCheckpoint removes a proposal after its commit. If that fails, a second merge is superseded, so nothing is applied twice.
 func (s *Service) mergeCheckpoint(ctx context.Context, request *pb.MergeRequest) (*pb.CommitResponse, error) {
 	c, err := s.openCheckpoint(ctx, request.GetWorkspace(), request.GetCheckpoint(), 0)
-	if checkpointID, parseErr := ParseCheckpointID(request.GetCheckpoint()); parseErr == nil && apierror.HasCode(err, apierror.NotFound) {
-		return s.writer.ResolveMissingCheckpoint(ctx, request, checkpointID, err)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	defer c.close()

@@ -21,11 +21,14 @@ type PinnedTree struct {
 	Tree    manifest.Tree
 }
 
+// describeForkProposal returns the Proposal.name of a fork.
+func describeForkProposal(fork string) string { return fmt.Sprintf("fork %q", fork) }
+
 // OpenFork returns the changes of fork since its last merge, as those of one mount of source that has made all of its merges.
 // fork also pins its mark. If it has one, source also pins headGeneration.
 func (w *Writer) OpenFork(ctx context.Context, source, fork PinnedTree, headGeneration uint64) (*Proposal, error) {
 	info := fork.Result.GetWorkspace()
-	p, err := w.openProposal(source.MountID, source.Result, source.Tree, fmt.Sprintf("fork %q", info.GetName()))
+	p, err := w.openProposal(source.MountID, source.Result, source.Tree, describeForkProposal(info.GetName()))
 	if err != nil {
 		return nil, err
 	}

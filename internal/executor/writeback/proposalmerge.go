@@ -16,7 +16,6 @@ import (
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/spool"
 	"github.com/quillfern/snapws/internal/format/chunk"
-	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
@@ -108,15 +107,24 @@ func (p *Proposal) downloadChanges(ctx context.Context, request *pb.CommitReques
 	}
 	progress.From(ctx).Begin("download", byteCount)
 	var mutex sync.Mutex
+	var spoolErr error
+	// ReadChunks would wait for the busy of a token's limit to end, and count each repeated chunk again.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	err := p.ReadChunks(ctx, refs, func(_ chunk.Hash, data []byte) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		progress.From(ctx).Add(int64(len(data)))
-		_, err := files.AddFile(manifest.Entry{}, bytes.NewReader(data))
-		return err
+		if spoolErr == nil {
+			_, spoolErr = files.AddFile(manifest.Entry{}, bytes.NewReader(data))
+		}
+		if spoolErr != nil {
+			cancel()
+		}
+		return spoolErr
 	})
 	p.downloaded = files
-	return cmp.Or(err, files.Flush())
+	return cmp.Or(spoolErr, err, files.Flush())
 }
 
 // judgeDryRun has storage judge the command of pending and write nothing. The response has the head at that moment.
@@ -163,19 +171,20 @@ func (p *Proposal) explainError(err error) error {
 	return err
 }
 
-// ResolveMissingCheckpoint ends a merge whose checkpoint could not be pinned with notFoundErr. The first request with its key may have removed it.
-func (w *Writer) ResolveMissingCheckpoint(
-	ctx context.Context, merge *pb.MergeRequest, checkpointID id.Workspace, notFoundErr error,
-) (*pb.CommitResponse, error) {
-	key := merge.GetOptions().GetRequestKey()
+// ResolveMissingProposal ends a merge that failed with notFoundErr, because its checkpoint, its fork or a generation of that is gone.
+// The first request with its key may have succeeded before that.
+func (w *Writer) ResolveMissingProposal(ctx context.Context, merge *pb.MergeRequest, notFoundErr error) (*pb.CommitResponse, error) {
+	key, name := merge.GetOptions().GetRequestKey(), "checkpoint "+merge.GetCheckpoint()
 	if key == "" {
 		return nil, notFoundErr
+	} else if merge.GetFork() != "" {
+		name = describeForkProposal(merge.GetFork())
 	}
 	workspace, err := Read(ctx, w, pbconnect.StorageServiceClient.GetWorkspace, &pb.GetWorkspaceRequest{Workspace: merge.GetWorkspace()})
 	if err != nil {
 		return nil, err
 	}
-	lookup := newCommitLookup(workspace.GetId(), key, describeProposalMerge("checkpoint "+checkpointID.String()))
+	lookup := newCommitLookup(workspace.GetId(), key, describeProposalMerge(name))
 	lookup.RequestArguments = digestPreconditions(merge.GetOptions().GetRequireUnchanged(), merge.GetOptions().GetRequireHead())
 	result, err := w.lookUpRequest(ctx, lookup)
 	if result == nil || err != nil {
