@@ -37,6 +37,8 @@ type call struct {
 	admission *admission
 	// receivedBytes is the size of the messages of an upload.
 	receivedBytes int64
+	// isSaved says that the response names a generation that the call has made.
+	isSaved bool
 
 	subject, workspace, result string
 	// details has the other operands, such as the source of a fork.

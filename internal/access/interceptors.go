@@ -67,6 +67,9 @@ func (authorizer) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if err == nil {
 			c.checkResponse(response.Any())
 		}
+		if merge, isMerge := request.Any().(*pb.MergeRequest); isMerge {
+			c.retainUnsavedUpload(ctx, c.isSaved && !merge.GetDryRun())
+		}
 		return response, err
 	}
 }
@@ -75,11 +78,20 @@ func (authorizer) WrapStreamingHandler(next connect.StreamingHandlerFunc) connec
 	return func(ctx context.Context, connection connect.StreamingHandlerConn) error {
 		stream := &authorizedStream{StreamingHandlerConn: connection, call: getCall(ctx)}
 		err := next(ctx, stream)
-		// Less content travels in the log entry itself, and is discarded with it.
-		if byteCount := progress.From(ctx).GetUploadedBytes(); stream.call.token != nil && !stream.isSaved && byteCount > manifest.MaxInlineBytes/2 {
-			stream.call.admission.retainUpload(byteCount)
-		}
+		stream.call.retainUnsavedUpload(ctx, stream.call.isSaved)
 		return err
+	}
+}
+
+// retainUnsavedUpload counts against the token what the call has uploaded and no generation names. isSaved says that one has its last payload.
+func (c *call) retainUnsavedUpload(ctx context.Context, isSaved bool) {
+	byteCount := progress.From(ctx).GetUploadedBytes()
+	if isSaved {
+		byteCount -= progress.From(ctx).GetPayloadBytes()
+	}
+	// Less content travels in the log entry itself, and is discarded with it.
+	if c.token != nil && byteCount > manifest.MaxInlineBytes/2 {
+		c.admission.retainUpload(byteCount)
 	}
 }
 
@@ -88,8 +100,6 @@ type authorizedStream struct {
 	connect.StreamingHandlerConn
 	call        *call
 	hasReceived bool
-	// isSaved says that a new generation has the uploaded content.
-	isSaved bool
 }
 
 func (s *authorizedStream) Receive(message any) error {
@@ -102,12 +112,6 @@ func (s *authorizedStream) Receive(message any) error {
 }
 
 func (s *authorizedStream) Send(message any) error {
-	switch response := message.(type) {
-	case *pb.CommitResponse:
-		s.isSaved = response.GetChanged() && !response.GetReplayed()
-	case *pb.CreateResponse:
-		s.isSaved = !response.GetReplayed()
-	}
 	s.call.checkResponse(message)
 	return s.StreamingHandlerConn.Send(message)
 }
@@ -135,6 +139,12 @@ func (c *call) checkRequest(message any, isFirst bool) error {
 }
 
 func (c *call) checkResponse(message any) {
+	switch response := message.(type) {
+	case *pb.CommitResponse:
+		c.isSaved = response.GetChanged() && !response.GetReplayed()
+	case *pb.CreateResponse:
+		c.isSaved = !response.GetReplayed()
+	}
 	if c.recordResponse(message); c.token != nil {
 		c.token.redactResponse(message)
 	}

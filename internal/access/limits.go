@@ -95,10 +95,9 @@ func (a *admission) growUpload(byteCount int64) error {
 	return nil
 }
 
-// retainUpload makes byteCount of the call's upload count for unsavedUploadMinutes after its release.
+// retainUpload makes byteCount count for unsavedUploadMinutes after the call's release. A merged file can make it exceed the call's upload.
 func (a *admission) retainUpload(byteCount int64) {
-	byteCount = min(byteCount, a.uploadBytes)
-	a.uploadBytes -= byteCount
+	a.usage.uploadBytes.Add(byteCount)
 	a.limiter.mutex.Lock()
 	defer a.limiter.mutex.Unlock()
 	a.usage.unsavedBytes[0] += byteCount

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,4 +56,23 @@ func TestPutUploadsWhileItIsReceived(t *testing.T) {
 	getResult(random.Read(content))(t)
 	require.Error(t, putContent(remote, content, getUploadedBytes()+4*partBytes, errors.New("the source failed")))
 	require.ErrorIs(t, putContent(remote, content, 0, io.EOF), client.ErrBusy, "the abandoned upload counts against the token")
+
+	remote = gateway.NewClient(issueToken(c, allRights...))
+	for range 2 {
+		getResult(random.Read(content))(t)
+		require.NoError(t, putContent(remote, content, getUploadedBytes()+4*partBytes, io.EOF), "a saved upload does not count")
+	}
+	getResult(random.Read(content))(t)
+	head, uploadedBytes := getResult(remote.ListFiles(ctx, "acme/a", "", client.ListOptions{}))(t), getUploadedBytes()+4*partBytes
+	isUploaded, result := make(chan struct{}), make(chan error, 1)
+	waitForParts := funcReader(func() error { <-isUploaded; return io.EOF })
+	changes := []client.FileChange{
+		{Path: "file", Content: io.MultiReader(bytes.NewReader(content), waitForParts)}, {Path: "file", Content: strings.NewReader("replacement")},
+	}
+	options := client.CommitFilesOptions{BaseGeneration: head.Generation, GenerationID: head.GenerationID}
+	go func() { result <- getError(remote.CommitFiles(ctx, "acme/a", changes, options)) }()
+	testcluster.WaitUntil(t, "the gateway has uploaded the first parts", func() bool { return getUploadedBytes() >= uploadedBytes })
+	close(isUploaded)
+	require.NoError(t, <-result)
+	require.ErrorIs(t, putContent(remote, content, 0, io.EOF), client.ErrBusy, "the content that a commit has left out counts against the token")
 }

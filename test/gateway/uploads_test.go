@@ -73,6 +73,29 @@ func TestUnsavedUploadCountsAgainstItsToken(t *testing.T) {
 	require.NoError(t, putContent(remote, 0))
 }
 
+func TestUnsavedMergeCountsAgainstItsToken(t *testing.T) {
+	c, ctx := startCluster(t, "--token-max-upload=1MB"), t.Context()
+	operator, content := c.Executors[0].Client, make([]byte, 600_000)
+	getResult(rand.NewChaCha8([32]byte{}).Read(content))(t)
+	merge := func(caller *client.Client, workspace string, isDryRun bool) error {
+		return getError(caller.Merge(ctx, workspace, client.MergeOptions{Fork: workspace + "-fork", DryRun: isDryRun}))
+	}
+	for _, workspace := range []string{"acme/saved", "acme/judged", "acme/refused"} {
+		c.Create(workspace, "")
+		getResult(operator.Fork(ctx, workspace, workspace+"-fork", client.ForkOptions{}))(t)
+		putAtHead(t, operator, workspace+"-fork", "file", string(content))
+	}
+	remote := c.Gateways[0].NewClient(issueToken(c, allRights...))
+	require.NoError(t, merge(remote, "acme/saved", false))
+	require.NoError(t, merge(remote, "acme/judged", true))
+	require.ErrorIs(t, merge(remote, "acme/judged", true), client.ErrBusy)
+
+	getResult(operator.SetQuota(ctx, "acme/", client.QuotaLimits{StoredBytes: new(int64(1))}))(t)
+	remote = c.Gateways[0].NewClient(issueToken(c, allRights...))
+	require.ErrorIs(t, merge(remote, "acme/refused", false), client.ErrLimitExceeded)
+	require.ErrorIs(t, merge(remote, "acme/refused", false), client.ErrBusy)
+}
+
 func TestQuotaCountsMetadata(t *testing.T) {
 	c, ctx := startCluster(t), t.Context()
 	remote := c.Gateways[0].NewClient(issueToken(c, allRights...))

@@ -59,6 +59,8 @@ func (m Chunk) getRef() chunk.Ref { return m.Entry.GetChunk(m.Index) }
 // PackSet is the result of one upload.
 type PackSet struct {
 	packs []*pb.Pack
+	// byteCount is the size of the chunks in packs.
+	byteCount int64
 	// earlyStart is when an early upload was planned.
 	earlyStart time.Time
 }
@@ -89,6 +91,7 @@ func (u *Uploader) planParts(writes iter.Seq[Write], tracker *progress.Tracker) 
 		}
 		startPart()
 		var sources []Source
+		var payloadBytes int64
 		for w := range writes {
 			if (len(current.Changes) == maxPartChanges || current.pathBytes > maxPartPathBytes) && !startPart() {
 				return
@@ -111,6 +114,7 @@ func (u *Uploader) planParts(writes iter.Seq[Write], tracker *progress.Tracker) 
 							return
 						}
 						isUsed[set], current.Packs = true, append(current.Packs, set.packs...)
+						payloadBytes += set.byteCount
 					}
 					tracker.Add(int64(ref.Size))
 				case current.missingBytes+int64(ref.Size) > maxPartBytes && !startPart():
@@ -121,6 +125,7 @@ func (u *Uploader) planParts(writes iter.Seq[Write], tracker *progress.Tracker) 
 					}
 					current.missing, current.missingBytes = append(current.missing, Chunk{entry, index}), current.missingBytes+int64(ref.Size)
 					u.Uploaded[ref.Hash] = current.upload
+					payloadBytes += int64(ref.Size)
 				}
 			}
 			change := &pb.Change{Entry: w.Entry.ToProto(), BaseGeneration: uint64(w.BaseGeneration), IsTimeOnly: w.IsTimeOnly, Role: w.Role, TimeRank: w.TimeRank}
@@ -133,6 +138,7 @@ func (u *Uploader) planParts(writes iter.Seq[Write], tracker *progress.Tracker) 
 			current.Changes, current.pathBytes = append(current.Changes, change), current.pathBytes+len(w.Entry.Path)
 		}
 		current.isLast = true
+		tracker.SetPayloadBytes(payloadBytes)
 		yield(current)
 	}
 }

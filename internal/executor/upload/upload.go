@@ -189,6 +189,7 @@ func (u *Uploader) uploadPart(ctx context.Context, p *part, read snapshot.ChunkR
 	if err != nil {
 		return err
 	}
+	p.upload.byteCount = p.missingBytes
 	uploadedBytes.Add(float64(p.missingBytes))
 	progress.From(ctx).AddUploadedBytes(p.missingBytes)
 	p.Packs = append(p.Packs, p.upload.packs...)

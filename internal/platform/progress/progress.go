@@ -16,7 +16,7 @@ type Tracker struct {
 	phase                 string
 	doneBytes, totalBytes int64
 	report
-	uploadedBytes atomic.Int64
+	uploadedBytes, payloadBytes atomic.Int64
 }
 
 type trackerKey struct{}

@@ -92,6 +92,16 @@ func (t *Tracker) AddUploadedBytes(byteCount int64) {
 // GetUploadedBytes returns the sum of AddUploadedBytes.
 func (t *Tracker) GetUploadedBytes() int64 { return t.uploadedBytes.Load() }
 
+// SetPayloadBytes records how much of the uploaded content the call's last payload names.
+func (t *Tracker) SetPayloadBytes(byteCount int64) {
+	if t != nil {
+		t.payloadBytes.Store(byteCount)
+	}
+}
+
+// GetPayloadBytes returns the last argument of SetPayloadBytes.
+func (t *Tracker) GetPayloadBytes() int64 { return t.payloadBytes.Load() }
+
 // Describe adds attributes to the call's log line.
 func (t *Tracker) Describe(attributes ...slog.Attr) {
 	t.mutex.Lock()
