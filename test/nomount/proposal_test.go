@@ -22,7 +22,7 @@ func TestProposals(t *testing.T) {
 	runSubtests(t, testcluster.Config{}, map[string]func(*testing.T, *fixture){
 		"EqualsACommit": testMergeEqualsACommit, "Read": testProposalIsReadWithoutExcludedPaths, "OnlyOnce": testCheckpointIsMergedOnlyOnce,
 		"Large": testLargeMerge, "Git": testProposalsOfGitBranches, "CommandLine": testProposalCommands,
-		"Review": testRunThatProposesCannotCommit, "ReadOnly": testSocketOfAReadOnlyMountStoresNothing,
+		"Review": testRunThatProposesCannotCommit, "ReadOnly": testSocketOfAReadOnlyMountStoresNothing, "EmptyPart": testKeyOfAnEmptyPartLeavesTheProposal,
 	})
 }
 
@@ -131,6 +131,20 @@ func testMergeEqualsACommit(t *testing.T, f *fixture) {
 		require.Equal(t, f.readAllFiles(), fixtures[1].readAllFiles(), "step %d: %q", step, scripts)
 	}
 	require.Positive(t, codes[""]*codes[client.ErrConflict], "%v", codes)
+}
+
+func testKeyOfAnEmptyPartLeavesTheProposal(t *testing.T, f *fixture) {
+	f.create("touch unchanged")
+	options := client.MergeOptions{Checkpoint: f.propose("echo work > new"), Commit: client.CommitOptions{Paths: []string{"unchanged"}, RequestID: "part"}}
+	result, err := f.merge(options)
+	require.NoError(t, err)
+	require.False(t, result.Changed)
+	options.Commit.Paths = nil
+	_, err = f.merge(options)
+	require.ErrorIs(t, err, client.ErrInvalidArgument)
+	options.Commit.RequestID = "whole"
+	f.requireMerge(options)
+	f.requireContent("new", "work\n")
 }
 
 func testProposalIsReadWithoutExcludedPaths(t *testing.T, f *fixture) {

@@ -72,7 +72,7 @@ func (w *Writer) openProposal(mountID id.Mount, pinned *pb.Result, base manifest
 	if err != nil {
 		return nil, err
 	}
-	l.proposal, l.requestDescription = &Proposal{state: l, name: name}, describeProposalMerge(name)
+	l.proposal = &Proposal{state: l, name: name}
 	l.record.KeyedDigest = pinned.GetGeneration().GetKeyedDigest()
 	l.SetBase(storedBase{l, base})
 	return l.proposal, nil

@@ -23,14 +23,20 @@ import (
 )
 
 // describeProposalMerge returns the request description of the merge of the proposal with this name.
-func describeProposalMerge(name string) string { return "merge of " + name }
+// Storage compares no arguments with those of a request without changes, and the replay of a whole merge deletes the proposal.
+func describeProposalMerge(name string, request *pb.CommitRequest) string {
+	if len(request.GetPaths()) > 0 {
+		return "merge of some paths of " + name
+	}
+	return "merge of " + name
+}
 
 // Merge commits the proposal as a mount with its changes would. It downloads the new chunks into files.
 // Only a repeat with the request's key resolves an unknown outcome.
 func (p *Proposal) Merge(ctx context.Context, merge *pb.MergeRequest, files *spool.Spool) (*pb.CommitResponse, error) {
 	request := proto.CloneOf(merge.GetOptions())
-	p.isDryRun = merge.GetDryRun()
-	p.state.requestArguments = []string{"all paths"} // The repeat of a merge of some paths must not stand for the whole.
+	p.isDryRun, p.state.requestDescription = merge.GetDryRun(), describeProposalMerge(p.name, request)
+	p.state.requestArguments = []string{"all paths"} // Storage does not compare a repeat with an empty list.
 	if len(request.GetPaths()) > 0 {
 		p.state.requestArguments = []string{fmt.Sprintf("paths %q", request.GetPaths())}
 	}
@@ -184,7 +190,7 @@ func (w *Writer) ResolveMissingProposal(ctx context.Context, merge *pb.MergeRequ
 	if err != nil {
 		return nil, err
 	}
-	lookup := newCommitLookup(workspace.GetId(), key, describeProposalMerge(name))
+	lookup := newCommitLookup(workspace.GetId(), key, describeProposalMerge(name, merge.GetOptions()))
 	lookup.RequestArguments = digestPreconditions(merge.GetOptions().GetRequireUnchanged(), merge.GetOptions().GetRequireHead())
 	result, err := w.lookUpRequest(ctx, lookup)
 	if result == nil || err != nil {
