@@ -3,7 +3,9 @@ package gateway_test
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"compress/gzip"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -14,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/expectedfailure"
 )
 
 // createArchive returns a compressed archive of count members, whose content is zeros.
@@ -105,4 +108,20 @@ func TestQuotaCountsMetadata(t *testing.T) {
 	require.Greater(t, getResult(remote.ListUsage(ctx, "acme/a"))(t)[0].MetadataBytes, int64(200_000))
 	_, err := remote.Create(ctx, "acme/b", client.CreateOptions{FromTar: createArchive(t, 50, newLongLink)})
 	require.ErrorIs(t, err, client.ErrLimitExceeded)
+}
+
+func TestQuotaBoundsTags(t *testing.T) {
+	c, ctx := startCluster(t), t.Context()
+	remote := c.Gateways[0].NewClient(issueToken(c, allRights...))
+	c.Create("acme/a", "")
+	getUsage := func() int64 { return getResult(remote.ListQuotas(ctx, ""))(t)[0].StoredBytes }
+	getResult(c.Executors[0].Client.SetQuota(ctx, "acme/", client.QuotaLimits{StoredBytes: new(int64(1))}))(t)
+	usageBefore := getUsage()
+	expectedfailure.Run(t, "tags-count-in-no-quota", "the usage is unchanged", func() error {
+		_, err := remote.Tag(ctx, "acme/a", strings.Repeat("x", 255), 1)
+		if errors.Is(err, client.ErrLimitExceeded) || err == nil && getUsage() > usageBefore {
+			return nil
+		}
+		return cmp.Or(err, errors.New("a tag was stored beyond the quota, and the usage is unchanged"))
+	})
 }
