@@ -10,7 +10,6 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/dev/bench/tree"
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -29,19 +28,23 @@ func startWithWrappers(t *testing.T) *fixture {
 	return f
 }
 
-// deleteNeighbors deletes three of every four files, from the workspace and from f.source.
-func (f *fixture) deleteNeighbors() {
+func isThreeOfFour(index int, _ tree.File) bool { return index%4 != 0 }
+
+// deleteFiles deletes the files that isSelected accepts, from the workspace and from f.source.
+func (f *fixture) deleteFiles(isSelected func(index int, file tree.File) bool) (deletedBytes int64) {
 	writer := f.Executors[0]
 	mount := f.Mount(writer, workspace, client.MountOptions{Complete: true})
 	for index := range f.spec.FileCount {
-		if path := f.spec.GetFile(index).Path; index%4 != 0 {
-			require.NoError(f, os.Remove(filepath.Join(mount.Path, path)))
-			require.NoError(f, os.Remove(filepath.Join(f.source, path)))
+		if file := f.spec.GetFile(index); isSelected(index, file) {
+			require.NoError(f, os.Remove(filepath.Join(mount.Path, file.Path)))
+			require.NoError(f, os.Remove(filepath.Join(f.source, file.Path)))
+			deletedBytes += file.Size
 		}
 	}
 	_, err := writer.Client.Commit(f.Context(), mount.Path, client.CommitOptions{})
 	require.NoError(f, err)
 	require.NoError(f, writer.Client.Unmount(f.Context(), mount.Path, client.UnmountOptions{}))
+	return deletedBytes
 }
 
 func (f *fixture) readAndCommit(mount client.Mount) error {
@@ -56,7 +59,7 @@ func TestCollectedNeighborsFailNoReadOfALaterGeneration(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startWithWrappers(t)
 			f.discardMount(f.mountIncomplete())
-			f.deleteNeighbors()
+			f.deleteFiles(isThreeOfFour)
 			if collectsFirst {
 				f.collectUntilSwept()
 			}
@@ -67,14 +70,23 @@ func TestCollectedNeighborsFailNoReadOfALaterGeneration(t *testing.T) {
 	}
 }
 
-func TestNeighborsThatLoseTheirMountFailAnotherMount(t *testing.T) {
+func TestNeighborsThatLoseTheirMountFailNoRead(t *testing.T) {
 	testcluster.RequirePrivilege(t)
 	f := startWithWrappers(t)
 	previous := f.mountIncomplete()
-	f.deleteNeighbors()
+	f.deleteFiles(isThreeOfFour)
 	mount := f.mountIncomplete()
 	f.discardMount(previous)
 	f.collectUntilSwept()
-	expectedfailure.Run(t, "collected-neighbors-fail-a-read", `input/output error|a read of its base failed`, func() error { return f.readAndCommit(mount) })
-	require.NoError(t, f.commitFile(mount, client.CommitOptions{ToFork: "saved"}))
+	require.NoError(t, f.readAndCommit(mount))
+}
+
+// Such a mount keeps its readahead, so it must not depend on the previous mount's pin.
+func TestMountFetchesSmallNeighborsFirst(t *testing.T) {
+	testcluster.RequirePrivilege(t)
+	f := startWithWrappers(t)
+	f.mountIncomplete()
+	deletedBytes := f.deleteFiles(func(index int, file tree.File) bool { return index%4 == 0 && file.Size < 16<<10 })
+	f.mountIncomplete()
+	require.GreaterOrEqual(t, f.executor.ReadMetric("snapws_fetch_bytes_total"), float64(deletedBytes))
 }

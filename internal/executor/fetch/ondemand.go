@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/cache"
 	"github.com/quillfern/snapws/internal/executor/device"
+	"github.com/quillfern/snapws/internal/executor/peer"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/platform/failpoint"
@@ -20,8 +20,8 @@ import (
 
 const (
 	maxRetryDelay = 2 * time.Second
-	// maxNeighborBatchLength bounds the chunks of one miss that no read waits for.
-	maxNeighborBatchLength = 4096
+	// maxNeighborBytes bounds the content of other generations that a mount waits for.
+	maxNeighborBytes = 1 << 20
 )
 
 // attachOnDemand plans the view's missing chunks. It fetches them only if they are too few for a plan, which takes as long as finding their source.
@@ -55,7 +55,7 @@ func (o *operation) attachOnDemand(ctx context.Context, view *View) error {
 				return err
 			}
 		} else if view.awaitedBytes.Add(unplannedBytes); view.AttachPlanned() {
-			if err := o.fetchNeighbors(ctx, view); err == nil {
+			if err := o.resolveNeighbors(ctx, view); err == nil {
 				return o.connectDevices(view)
 			} else if !apierror.HasCode(err, apierror.NotFound) {
 				return err
@@ -66,19 +66,19 @@ func (o *operation) attachOnDemand(ctx context.Context, view *View) error {
 	return newLostChunksError(view)
 }
 
-// fetchNeighbors leaves the view's segments lacking only chunks that a mount pins in storage. The kernel reads ahead across files,
-// so a chunk of another generation that storage collects would fail the view's reads. A recovered mount keeps the segments that it has.
-func (o *operation) fetchNeighbors(ctx context.Context, view *View) error {
-	if o.isRecovery {
+// resolveNeighbors keeps the view's reads from depending on chunks of other generations, which storage may collect. Readahead across files would
+// request them, so it fetches them first if they are few, and otherwise forbids that readahead. A recovery does not wait for storage.
+func (o *operation) resolveNeighbors(ctx context.Context, view *View) error {
+	neighbors := view.ListMissingNeighbors()
+	view.forbidsReadahead = len(neighbors) > 0 && (o.isRecovery || peer.SumSizes(neighbors) > maxNeighborBytes)
+	if len(neighbors) == 0 || view.forbidsReadahead {
 		return nil
 	}
-	for batch := range slices.Chunk(view.ListUnpinnedNeighbors(), maxNeighborBatchLength) {
-		if err := o.fetchChunks(ctx, batch, false); err != nil {
-			return err
-		}
-	}
-	return nil
+	return o.fetchChunks(ctx, neighbors, false)
 }
+
+// ForbidsReadahead reports whether the kernel may read only the view's own chunks from its incomplete segments.
+func (v *View) ForbidsReadahead() bool { return v.forbidsReadahead }
 
 // retireFailedSegments keeps a new mount apart from those whose reads have failed.
 func (o *operation) retireFailedSegments(view *View) error {

@@ -64,11 +64,12 @@ type View struct {
 	// session is the device server that shows the incomplete segments, or nil.
 	session *device.Session
 	// request is set if the view began incomplete.
-	request      Request
-	isComplete   atomic.Bool
-	awaitedBytes atomic.Int64
-	isReleased   atomic.Bool
-	usage        viewUsage
+	request          Request
+	forbidsReadahead bool
+	isComplete       atomic.Bool
+	awaitedBytes     atomic.Int64
+	isReleased       atomic.Bool
+	usage            viewUsage
 }
 
 // OpenView returns a view whose manifest matches request.Digest and, unless it is on demand,

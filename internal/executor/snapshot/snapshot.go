@@ -27,6 +27,8 @@ type Segments interface {
 	OpenSegment(segmentPath string) (_ *os.File, isVirtual bool, _ error)
 	// GetDeviceServer returns the process that shows the virtual files, or zero if every segment is complete.
 	GetDeviceServer() id.Segment
+	// ForbidsReadahead reports whether a read of a virtual file may fail if it includes a chunk that the image does not name.
+	ForbidsReadahead() bool
 }
 
 // Base is a generation whose chunks have positions in the cache. Its methods are safe for concurrent use.

@@ -71,6 +71,8 @@ func (b *testBase) ForkID() id.Workspace            { return b.forkID }
 func (b *testBase) HasSegmentFile(path string) bool { return b.segments[path] }
 func (b *testBase) MarkRemounted()                  { b.isRemounted = true }
 
+func (b *testBase) ForbidsReadahead() bool { return false }
+
 func (b *testBase) GetDeviceServer() id.Segment { return id.Segment{} }
 func (b *testBase) HandOverMount(int)           {}
 

@@ -160,5 +160,8 @@ func (c *indexContent) OpenSegment(name string) (_ *os.File, isVirtual bool, _ e
 	return os.NewFile(uintptr(descriptor), name), !c.deviceServer.IsZero(), nil
 }
 
+// ForbidsReadahead implements snapshot.Segments.
+func (c *indexContent) ForbidsReadahead() bool { return false }
+
 // GetDeviceServer implements snapshot.Segments.
 func (c *indexContent) GetDeviceServer() id.Segment { return c.deviceServer }

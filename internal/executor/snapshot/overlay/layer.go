@@ -38,6 +38,8 @@ type layer struct {
 	isCompact  bool
 	table      *inodeTable
 	segments   []string
+	// usesDirectIO keeps an image with wrappers from reading ahead across files. Its reads are slower.
+	hasWrappers, usesDirectIO bool
 	// deviceMutex guards deviceServer and switchingDevices: the stacks of a root and its forks share layers.
 	deviceMutex sync.Mutex
 	// deviceServer shows those of the segments that were incomplete. It is zero if none was, or all of their devices have switched.
@@ -75,7 +77,7 @@ func (l *layer) isUsableFor(base snapshot.Base, awaitsSwitch bool) bool {
 	needsOtherServer := !l.deviceServer.IsZero() && l.deviceServer != base.GetDeviceServer()
 	willSwitch := awaitsSwitch && len(l.switchingDevices) > 0
 	l.deviceMutex.Unlock()
-	if l.hasLostWrites.Load() || needsOtherServer && !willSwitch {
+	if l.hasLostWrites.Load() || needsOtherServer && !willSwitch || l.hasWrappers && l.usesDirectIO != base.ForbidsReadahead() {
 		return false
 	}
 	return !slices.ContainsFunc(l.segments, func(segment string) bool { return !base.HasSegmentFile(segment) })
@@ -150,7 +152,11 @@ func (f *layerFactory) mountImage(l *layer, deviceNames []string, source snapsho
 		}
 		files, l.segments = append(files, file), append(l.segments, segment)
 	}
-	if len(virtualDevices) > 0 && !f.usesLoopDevices {
+	options, key := []string{"ro"}, "source="
+	if l.hasWrappers = len(virtualDevices) > 0 && !f.usesLoopDevices; l.hasWrappers {
+		if l.usesDirectIO = source.ForbidsReadahead(); l.usesDirectIO {
+			options = append(options, "directio")
+		}
 		wrappers, restoreReadahead, err := f.openWrappers(virtualDevices)
 		if err != nil {
 			return err
@@ -161,7 +167,6 @@ func (f *layerFactory) mountImage(l *layer, deviceNames []string, source snapsho
 			l.pages.addFile(wrapper)
 		}
 	}
-	options, key := []string{"ro"}, "source="
 	for _, file := range files {
 		name := snapshot.GetDescriptorPath(int(file.Fd())) // Mount options are limited to 255 bytes.
 		if f.usesLoopDevices {

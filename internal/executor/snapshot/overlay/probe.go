@@ -20,6 +20,7 @@ import (
 type probeSegment string
 
 func (p probeSegment) LocateChunkFile(chunk.Hash) (string, int64, bool) { return string(p), 0, true }
+func (probeSegment) ForbidsReadahead() bool                             { return false }
 func (probeSegment) GetDeviceServer() id.Segment                        { return id.Segment{} }
 
 func (probeSegment) OpenSegment(path string) (*os.File, bool, error) {
