@@ -21,6 +21,8 @@ type Counts struct {
 	ReferenceCount int
 	// CopyCount counts the mounts that cover the same directory as the given one, in any namespace, including that one.
 	CopyCount int
+	// LayerCount counts the directories of the file system that are layers of an overlay, in any namespace.
+	LayerCount int
 }
 
 // A Reader is safe for concurrent use.
@@ -63,5 +65,5 @@ func (r *Reader) ReadCounts(root int, device uint64) (Counts, error) {
 	if second.Device != kernelDevice || first.CopyCount != second.CopyCount || first.IDSum != second.IDSum {
 		return Counts{}, ErrChanging
 	}
-	return Counts{ReferenceCount: int(second.ReferenceCount), CopyCount: int(second.CopyCount)}, nil
+	return Counts{ReferenceCount: int(second.ReferenceCount), CopyCount: int(second.CopyCount), LayerCount: int(second.LayerCount)}, nil
 }

@@ -7,15 +7,19 @@ import (
 
 	"github.com/cilium/ebpf/asm"
 	"github.com/cilium/ebpf/btf"
+	"golang.org/x/sys/unix"
 )
 
 // maxMountCount bounds the program's loop. Further mounts are not counted.
 const maxMountCount = 1024
 
+// internalNamespace is the kernel's MNT_NS_INTERNAL, which marks the private mount that an overlay makes of each layer.
+const internalNamespace = -int32(unix.EINVAL)
+
 // programContext has the program's argument, and its results.
 type programContext struct {
-	Descriptor                               uint64
-	Device, ReferenceCount, CopyCount, IDSum uint64
+	Descriptor                                           uint64
+	Device, ReferenceCount, CopyCount, IDSum, LayerCount uint64
 }
 
 // A layout finds the offsets of the kernel's fields, and collects the errors.
@@ -77,7 +81,9 @@ func (l *layout) getMountLinks() (element, next int32) {
 //
 //	own = real_mount(current->files->fdt->fd[Descriptor]->f_path.mnt)
 //	Device, ReferenceCount = own->mnt.mnt_sb->s_dev, own->mnt.mnt_root->d_lockref.count
-//	for each m in own->mnt.mnt_sb->s_mounts with own's mnt_mountpoint and mnt_root: CopyCount++, IDSum += m->mnt_id_unique
+//	for each m in own->mnt.mnt_sb->s_mounts:
+//		if m->mnt_ns == MNT_NS_INTERNAL: LayerCount++
+//		if m has own's mnt_mountpoint and mnt_root: CopyCount++, IDSum += m->mnt_id_unique
 func assembleProgram(types *btf.Spec) (asm.Instructions, error) {
 	const (
 		context, current, counter = asm.R6, asm.R7, asm.R8
@@ -124,6 +130,11 @@ func assembleProgram(types *btf.Spec) (asm.Instructions, error) {
 	// R0 is the next element. The list ends with 0 or with its head.
 	emit(asm.JEq.Imm(asm.R0, 0, "exit").WithSymbol("loop"), asm.LoadMem(asm.R1, asm.RFP, headSlot, asm.DWord), asm.JEq.Reg(asm.R0, asm.R1, "exit"),
 		asm.Mov.Reg(current, asm.R0), asm.Sub.Imm(current, element))
+	read(current, l.getOffset("mount", "mnt_ns"), asm.DWord)
+	// R0 becomes 1 if it is internalNamespace, and otherwise 0. A branch here would add to the paths that the verifier explores.
+	emit(asm.Sub.Imm(asm.R0, internalNamespace), asm.Mov.Reg(asm.R1, asm.R0), asm.Neg.Imm(asm.R1, 0), asm.Or.Reg(asm.R0, asm.R1),
+		asm.RSh.Imm(asm.R0, 63), asm.Xor.Imm(asm.R0, 1))
+	addToResult(unsafe.Offsetof(fields.LayerCount))
 	read(current, mountPoint, asm.DWord)
 	emit(asm.LoadMem(asm.R1, asm.RFP, mountPointSlot, asm.DWord), asm.JNE.Reg(asm.R0, asm.R1, "next"))
 	read(current, root, asm.DWord)

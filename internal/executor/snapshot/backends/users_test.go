@@ -59,6 +59,33 @@ func TestUserOfADetachedBindMountKeepsMountBusy(t *testing.T) {
 	})
 }
 
+// checkBusyWhileLayer runs script in a mount namespace. It must mount an overlay at $OTHER that shows the mount's d/base as base.
+func checkBusyWhileLayer(f *fixture, script string) {
+	base := f.createBase("mkdir d; echo 1 > d/base")
+	mount := f.mount(base)
+	command := exec.Command("unshare", "--mount", "sh", "-ec", script+"; cd /; echo; cat; cat $OTHER/base; umount $OTHER")
+	command.Env = append(os.Environ(), "TARGET="+mount.Target, "OTHER="+f.createSource(""), "EMPTY="+f.createSource(""))
+	stop := f.startProcess(command)
+	f.requireCode(mount.Unmount(f.Context(), nil), apierror.Busy)
+	f.requireCode(f.replace(mount, base, nil), apierror.Busy)
+	require.NoError(f, f.mount(base).Unmount(f.Context(), nil), "another mount of the same base is unused")
+	require.NoError(f, stop())
+	require.NoError(f, mount.Unmount(f.Context(), nil))
+}
+
+func TestLayerOfAnotherOverlayIsBusy(t *testing.T) {
+	requireMountNamespaces(t)
+	forEachVariant(t, []string{variantOverlay, variantCopy}, func(f *fixture) {
+		checkBusyWhileLayer(f, "mount -t overlay -o lowerdir=$EMPTY:$TARGET/d overlay $OTHER")
+	})
+}
+
+// Neither a path nor a copy of the mount shows this use.
+func TestOverlayIsBusyAsALayerWithARelativePath(t *testing.T) {
+	requireMountNamespaces(t)
+	checkBusyWhileLayer(newFixture(t, variantOverlay), "cd $TARGET; mount -t overlay -o lowerdir=$EMPTY:d overlay $OTHER; cd /; umount $TARGET")
+}
+
 func TestUserOfAnEqualNameDoesNotKeepMountBusy(t *testing.T) {
 	forEachVariant(t, []string{variantOverlay, variantCopy}, func(f *fixture) {
 		mount := f.mount(f.createBase("mkdir d"))

@@ -42,7 +42,22 @@ func (m *mount) checkUnused(path string) (isCounted bool, _ error) {
 	if getReferenceReader() != nil && recountUntil(func() bool { return checkMountUsers(path, m.device) == nil && m.countIdleMounts(path) > 0 }) {
 		return true, nil
 	}
-	return false, scanForUsers(path, m.device, m.pin)
+	if err := scanForUsers(path, m.device, m.pin); err != nil {
+		return false, err
+	} else if m.isLayer() {
+		return false, apierror.New(apierror.Busy, "%q is in use: it is a layer of another overlay, such as a sandbox's", path)
+	}
+	return false, nil
+}
+
+// isLayer reports whether another overlay reads from the mount. No mount table lists such a use by its device.
+func (m *mount) isLayer() bool {
+	var counts mountrefs.Counts
+	return getReferenceReader() != nil && recountUntil(func() bool {
+		var err error
+		counts, err = getReferenceReader().ReadCounts(m.pin, m.device)
+		return err == nil
+	}) && counts.LayerCount > 0
 }
 
 func recountUntil(isDone func() bool) bool {

@@ -1,6 +1,6 @@
 // Package usage finds the processes and sandboxes that use a directory.
 //
-// A bind mount counts as a use. A copy of a mount that a namespace merely inherited
+// A bind mount counts as a use, and so does a layer of an overlay. A copy of a mount that a namespace merely inherited
 // counts only while a process is inside it: every new namespace inherits all
 // mounts, so otherwise unrelated sandboxes would keep each other's mounts busy.
 // A process is inside by the identity of its files, because its namespace can show them at any path.
@@ -55,7 +55,8 @@ func Check(descriptor int, path string) error {
 		isInherited := func(n *namespace, mount *mountinfo.Info) bool {
 			return n.locateMountPoint(mount) == mountPoint || n.isMountedInChrootAt(mount, path)
 		}
-		return cmp.Or(checkBindMounts(namespaces, location{target, "/"}, path, isInherited), checkFileSystemUsers(namespaces, target, path, false))
+		return cmp.Or(checkBindMounts(namespaces, location{target, "/"}, path, isInherited), checkLayers(namespaces, path),
+			checkFileSystemUsers(namespaces, target, path, false))
 	})
 }
 
@@ -88,7 +89,7 @@ func CheckChild(parent int, path string, isNameUnique bool) error {
 		isOwnCover := func(n *namespace, mount *mountinfo.Info) bool {
 			return !strings.HasPrefix(mount.Options, "rw") && (n.locateMountPoint(mount) == directory || n.isMountedInChrootAt(mount, path))
 		}
-		if err := checkBindMounts(namespaces, directory, path, isOwnCover); err != nil {
+		if err := cmp.Or(checkBindMounts(namespaces, directory, path, isOwnCover), checkLayers(namespaces, path)); err != nil {
 			return err
 		}
 		for index, n := range namespaces {
