@@ -36,7 +36,7 @@ func (s *Service) OpenPin(ctx context.Context, open *pb.OpenMount) (*Pin, error)
 		proposal.CachedWorkspaceId, proposal.CachedGeneration = workspaceID.Bytes(), uint64(s.manifests.GetCachedGeneration(workspaceID))
 	}
 	for {
-		mountID := id.New[id.Mount]()
+		mountID := id.NewMount(open.GetPublicMountId())
 		open.MountId, open.KnowsTrackedReads = mountID.Bytes(), true
 		proposal.Command = s.storage.NewCommand()
 		proposal.Command.Operation = &pb.Command_OpenMount{OpenMount: open}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/test/expectedfailure"
@@ -74,15 +75,18 @@ func TestCommitAfterARebaseWithoutAPinIsFound(t *testing.T) {
 	}
 }
 
+// newUntaggedID is id.NewMount of release 53cc2b5.
+func newUntaggedID(string) id.Mount { return id.New[id.Mount]() }
+
 // findCommitAfterRebases rebases a mount twice at version 3 and commits. It searches as an executor that knows only knownRebaseCount of the rebases.
-func findCommitAfterRebases(t *testing.T, knownRebaseCount int, hasLeaseExpired bool) bool {
+func findCommitAfterRebases(t *testing.T, knownRebaseCount int, hasLeaseExpired bool, newMountID func(publicID string) id.Mount) bool {
 	c := statetest.NewAtVersion(t, format.StateVersion3)
 	workspaceID := c.Create("w", "log=1")
 	mount := c.Open("w", 0)
 	mountIDs := [][]byte{mount.ID}
 	for range 2 {
 		replaced := mount
-		if mount.ID = statetest.NewID(); hasLeaseExpired {
+		if mount.ID = newMountID(hex.EncodeToString(mountIDs[0])).Bytes(); hasLeaseExpired {
 			c.Close(replaced)
 		}
 		c.Accept(statetest.NewCommand(&pb.OpenMount{MountId: mount.ID, Workspace: "w", ReplacedMountId: replaced.ID}))
@@ -98,12 +102,18 @@ func findCommitAfterRebases(t *testing.T, knownRebaseCount int, hasLeaseExpired 
 
 func TestCommitAfterAForgottenRebaseIsFoundAtVersion3(t *testing.T) {
 	for knownRebaseCount := range 2 {
-		require.True(t, findCommitAfterRebases(t, knownRebaseCount, false), "the executor knows %d rebases", knownRebaseCount)
+		require.True(t, findCommitAfterRebases(t, knownRebaseCount, false, newUntaggedID), "the executor knows %d rebases", knownRebaseCount)
 	}
 }
 
-func TestCommitAfterAForgottenRebaseOfAnExpiredLeaseIsMissedAtVersion3(t *testing.T) {
-	isFound := findCommitAfterRebases(t, 0, true)
+func TestCommitAfterAForgottenRebaseOfAnExpiredLeaseIsFoundAtVersion3(t *testing.T) {
+	for knownRebaseCount := range 2 {
+		require.True(t, findCommitAfterRebases(t, knownRebaseCount, true, id.NewMount), "the executor knows %d rebases", knownRebaseCount)
+	}
+}
+
+func TestCommitAfterAnUntaggedRebaseOfAnExpiredLeaseIsMissed(t *testing.T) {
+	isFound := findCommitAfterRebases(t, 0, true, newUntaggedID)
 	expectedfailure.Run(t, "forgotten-rebase-hides-a-commit", "^the commit was not found$", func() error {
 		if !isFound {
 			return errors.New("the commit was not found")

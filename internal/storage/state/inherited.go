@@ -160,10 +160,11 @@ func (v *View) FindCommittedChanges(request *pb.FindCommittedChangesRequest) (_ 
 
 // isCommitOfMount reports whether the request's mount made generation, also under the ID that a later rebase gave it.
 // Before version 4 a generation has only its origin: the mount's first ID, which is its public ID, or its first since its lease expired.
+// In the last case only the tag in the mount's ID links the two.
 func isCommitOfMount(generation *pb.GenerationRecord, request *pb.FindCommittedChangesRequest) bool {
 	publicID := cmp.Or(generation.PublicMountId, hex.EncodeToString(generation.OriginId))
 	return bytes.Equal(generation.MountId, request.MountId) || bytes.Equal(generation.OriginId, request.MountId) ||
-		publicID != "" && publicID == request.PublicMountId
+		publicID != "" && publicID == request.PublicMountId || generation.PublicMountId == "" && id.IsSuccessor(generation.MountId, request.PublicMountId)
 }
 
 // findForgottenChanges returns the changes whose path the request's mount has committed after the last generation that its executor knows.
