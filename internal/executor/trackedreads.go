@@ -133,7 +133,7 @@ func (i *instance) collectReads() *pb.TrackedReads {
 		keys = slices.DeleteFunc(keys, func(key string) bool { return !filter.IsTracked(key) })
 		return append(keys, filter.ListLinks(keys)...)
 	}
-	for _, key := range selectKeys(taken.Opened) {
+	for _, key := range append(selectKeys(taken.Opened), filter.ListOutwardLinks()...) {
 		t.isRead[key] = true
 	}
 	for _, key := range taken.Outdated {
@@ -194,7 +194,10 @@ func (s *service) rebaseWithReads(m *mountEntry, rebase func() (*pb.RebaseRespon
 	tracked, err := changeset.NewTrackedReads(m.collectReads())
 	for shown, rebased := range manifest.Diff(before, m.commitState.GetSavedTree()) {
 		for _, key := range tracked.ListStaleKeys(before, shown, rebased) {
-			m.reads.isStale[key] = true
+			// A new link counts as read if it leaves the tree, but the run cannot have followed it before the rebase.
+			if isNewLink := key == rebased.Path && rebased.Kind == manifest.Symlink && !shown.Exists(); !isNewLink || tracked.GetIsAll() {
+				m.reads.isStale[key] = true
+			}
 		}
 	}
 	// The run may have gone on already. Only a file has a new inode by which its read is known to follow the rebase.

@@ -1,9 +1,18 @@
-# A read through an absolute symbolic link is not tracked as one
+# A read through an absolute symbolic link was not tracked as one
 
-**Symptom.** A run reads `limit`, a link to `/workspace/first`. Another commit retargets the link, and the run's commit is saved. So is one after a change of the target, if no glob matches that.
+**Symptom.** A run read `limit`, a link to `/workspace/first`. Another commit retargeted the link, and the run's commit was saved. So was one after a change of the target, if no glob matched that.
 
 **Cause.** The kernel reports the opened inode, and no lookup. The executor resolves links in the saved tree, and an absolute target depends on where the run sees its mount.
 
-**Why it is open.** Counting every absolute link as read would refuse runs that used none, and no later read could clear that after a rebase. It would still miss the target.
+**The argument for leaving it open did not hold.** It said that counting every absolute link as read would refuse runs that used none, and would still miss the target.
+Such a refusal needs another commit that changes that very link, under a glob that matches it, which is rare and loses nothing. And the target is one of few paths, wherever the mount is.
 
-**Test.** The expected failure `TestReadThroughAnAbsoluteLinkIsNotTracked`.
+**Fix.** A lookup that leaves the tree, by an absolute target or by `..`, continues with each suffix of its path whose first name is in the root. Those routes count like a relative link's.
+A tracked link that leaves the tree also always counts as read, because a read of a file outside the mount causes no event. One that a rebase adds is not stale.
+
+**Cost.** A tracked link to `/usr/lib` makes the workspace's `lib` tracked. After a rebase has retargeted a link that really leads outside, only `--accept-stale-reads` clears it.
+
+**Not covered.** The target of a link to the mount's root, or of one that returns through a link outside the mount, is tracked only if a glob matches it.
+The empty suffix would cover the first case, but any virtual environment's link to `python3` would then make every path tracked.
+
+**Tests.** `TestReadThroughAnAbsoluteLinkIsTracked` and `TestRebaseMakesOnlyARetargetedAbsoluteLinkStale` in `test/writeback`.

@@ -1,9 +1,7 @@
 package writeback
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -13,7 +11,6 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/executor/cgroup"
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -173,16 +170,36 @@ func TestUnrelatedCommitsDoNotStarveATrackedCommit(t *testing.T) {
 	})
 }
 
-func TestReadThroughAnAbsoluteLinkIsNotTracked(t *testing.T) {
+func TestReadThroughAnAbsoluteLinkIsTracked(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.GetShared(t, testcluster.Overlay)
-	w := newWorkspace(t, cluster, "echo 500 > first; echo 50 > second; ln -s /proc/self/cwd/first limit")
-	r := w.mountTracked("cat limit > refund", "**")
-	w.change("ln -sfn /proc/self/cwd/second limit")
-	expectedfailure.Run(t, "absolute-link-is-not-tracked", "saved a stale read", func() error {
-		if _, err := r.client.Commit(t.Context(), r.Path, plain); !errors.Is(err, client.ErrConflict) {
-			return cmp.Or(err, errors.New("the commit saved a stale read"))
+	for _, test := range []struct{ glob, script, change, stalePath string }{
+		{"**", "cat limit", "ln -sfn /proc/self/cwd/second limit", "limit"},
+		{"limit", "cat limit", "echo 5 > first", "first"},
+		{"first", "cat limit", "ln -sfn /proc/self/cwd/second limit", "limit"},
+		{"current/", "cat current/a", "echo 2 > versions/a", "versions/a"},
+		{"**", "cat outside", "ln -sfn /dev/zero outside", "outside"},
+		{"limit", "cat limit second", "echo 5 > second; ln -sfn /dev/zero outside", ""},
+		{"limit", "true", "echo 5 > first", ""},
+	} {
+		t.Log(test)
+		w := newWorkspace(t, cluster, `echo 500 > first; echo 50 > second; mkdir versions; echo 1 > versions/a
+			ln -s /proc/self/cwd/first limit; ln -s /proc/self/cwd/versions current; ln -s /dev/null outside`)
+		r := w.mountTracked(test.script+" > refund", test.glob)
+		if w.change(test.change); test.stalePath != "" {
+			r.requireStale(test.stalePath)
+		} else {
+			r.commit(plain)
 		}
-		return nil
-	})
+	}
+}
+
+func TestRebaseMakesOnlyARetargetedAbsoluteLinkStale(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t, testcluster.GetShared(t, testcluster.Overlay), "echo 500 > first; echo 50 > second; ln -s /proc/self/cwd/first limit")
+	r := w.mountTracked("cat limit > refund", "**")
+	w.change("ln -sfn /proc/self/cwd/second limit; ln -s /dev/null new")
+	r.rebase(client.RebaseOptions{})
+	r.requireStale("limit")
+	r.execute("cat limit > refund").commit(plain)
 }

@@ -19,27 +19,54 @@ type route struct {
 	target string
 }
 
-// followLink returns false if the link at path leads out of tree, or into a loop.
-func followLink(tree manifest.Tree, path string) (r route, _ bool) {
-	for names := strings.Split(path, "/"); len(names) > 0; {
+// A lookup finds the routes of one link. A path that leaves the tree can return under any name, because the run can see its mount
+// anywhere. So it continues with each of its suffixes that starts with a name in the root.
+type lookup struct {
+	tree   manifest.Tree
+	routes []route
+	// exitLinks has the links at which the lookup has left the tree. It continues from each only once, which bounds its branches.
+	exitLinks []string
+}
+
+// followNames adds the routes that continue r with names. A loop has none.
+func (l *lookup) followNames(r route, names []string) {
+	for len(names) > 0 {
 		name := names[0]
 		names = names[1:]
-		switch entry := tree.Get(manifest.JoinPath(r.target, name)); {
+		switch entry := l.tree.Get(manifest.JoinPath(r.target, name)); {
 		case name == "" || name == ".":
+		case name == ".." && r.target == "":
+			l.followSuffixes(r.links, names)
+			return
 		case name == "..":
-			if r.target == "" {
-				return r, false
-			}
 			r.target, _ = manifest.SplitPath(r.target)
 		case entry.Kind != manifest.Symlink:
 			r.target = manifest.JoinPath(r.target, name)
-		case strings.HasPrefix(entry.Target, "/") || len(r.links) == maxFollowedLinkCount:
-			return r, false
+		case len(r.links) == maxFollowedLinkCount:
+			return
 		default:
-			r.links, names = append(r.links, entry.Path), append(strings.Split(entry.Target, "/"), names...)
+			r.links, names = append(slices.Clip(r.links), entry.Path), append(strings.Split(entry.Target, "/"), names...)
+			if strings.HasPrefix(entry.Target, "/") {
+				l.followSuffixes(r.links, names)
+				return
+			}
 		}
 	}
-	return r, true
+	l.routes = append(l.routes, r)
+}
+
+// followSuffixes continues a lookup that has left the tree after links.
+func (l *lookup) followSuffixes(links, names []string) {
+	exitLink := links[len(links)-1]
+	if slices.Contains(l.exitLinks, exitLink) {
+		return
+	}
+	l.exitLinks = append(l.exitLinks, exitLink)
+	for index, name := range names {
+		if name != "" && l.tree.Get(name).Exists() {
+			l.followNames(route{links: links}, names[index:])
+		}
+	}
 }
 
 // A ReadFilter selects the reads that some globs track in a tree.
@@ -49,17 +76,25 @@ type ReadFilter struct {
 	routesByTarget map[string][]route
 	// isTrackedTarget has the targets of the tracked links.
 	isTrackedTarget map[string]bool
+	// outwardLinks has the links whose lookup leaves the tree.
+	outwardLinks []string
 }
 
 // NewReadFilter examines every entry of tree.
 func NewReadFilter(globs []string, tree manifest.Tree) (ReadFilter, error) {
 	matcher, err := pathrules.NewMatcher(globs)
-	f := ReadFilter{matcher, tree, map[string][]route{}, map[string]bool{}}
+	f := ReadFilter{matcher, tree, map[string][]route{}, map[string]bool{}, nil}
 	for entry := range tree.All() {
 		if entry.Kind != manifest.Symlink {
 			continue
-		} else if r, isInside := followLink(tree, entry.Path); isInside {
+		}
+		l := lookup{tree: tree}
+		l.followNames(route{}, strings.Split(entry.Path, "/"))
+		for _, r := range l.routes {
 			f.routesByTarget[r.target] = append(f.routesByTarget[r.target], r)
+		}
+		if len(l.exitLinks) > 0 {
+			f.outwardLinks = append(f.outwardLinks, entry.Path)
 		}
 	}
 	f.selectTargets(f.isTrackedTarget, func(target string) bool {
@@ -122,6 +157,11 @@ func (f ReadFilter) ListLinks(keys []string) (links []string) {
 		return true
 	})
 	return links
+}
+
+// ListOutwardLinks returns the tracked links whose lookup leaves the tree. A read through one may cause no event, so each counts as read.
+func (f ReadFilter) ListOutwardLinks() []string {
+	return slices.DeleteFunc(slices.Clone(f.outwardLinks), func(path string) bool { return !f.IsTracked(path) })
 }
 
 // ListIndirectKeys returns what counts as read, beside the matches themselves, if every match does.
