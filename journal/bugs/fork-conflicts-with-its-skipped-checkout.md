@@ -8,3 +8,8 @@ One mount would save all three. Nothing is lost, and the source is unchanged.
 **Why it is open.** The checkout that the merges last saved is in no recorded generation. Taking the head's would overwrite other commits' edits of tracked files. A fix needs a second mark, which pins another generation.
 
 **Test.** The expected failure `TestForkConflictsWithItsSkippedCheckout`.
+
+## Review
+
+A model that did not write the code checked the argument. **User space can fix this, but not with a small change.** The fork's record would need a second pinned generation, which changes how the log is applied and what is collected.
+Guessing from the head could overwrite another commit's edits. The bug only refuses a merge, so it stays.

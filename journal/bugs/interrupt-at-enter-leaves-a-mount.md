@@ -6,3 +6,7 @@
 - **Cause:** No exception handler of the client covers those instructions (CP13).
 - **Why no fix:** Deferring SIGINT was tried and reverted: it hid a run's commit, and removed native signal handlers.
 - **Test:** `test_interrupt_at_enter_leaves_an_unnamed_mount` in `clients/python/tests`, as an expected failure.
+
+## Review
+
+A model that did not write the code checked the argument. **It holds, and the attempt was real.** The instructions between a call and the `with` statement belong to the caller, so no handler of a library covers them. The mount keeps its files, and `mounts` lists it.

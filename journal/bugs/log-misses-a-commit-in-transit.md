@@ -11,3 +11,7 @@
 - **Considered, not built:** For a request in transit alone, the leader could make each keyed commit that was issued before the last read of the log prove that its sender lives.
   That would send every `log` to the leader, and a commit that waited for its turn would lose it. The returned executor would remain.
 - **Test:** `TestLogLacksAPendingCommitThatIsAppliedLater` in `test/knownbugs`, as an expected failure. `TestRunWithTheKeyOfAPendingCommitGivesAFinalAnswer` in `test/writeback` has the final answer.
+
+## Review
+
+A model that did not write the code checked the argument. **It holds.** `log` is right at the time of the call. A final answer must prevent the commit, so it is a write, and that write exists.

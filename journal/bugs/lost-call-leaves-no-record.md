@@ -8,3 +8,8 @@
 - **Second fix:** A `run` that exited 75 had stored no request, so a plain commit of its kept mount had no preconditions. `run` now gives them to `Mount`. Sending them at its end would miss the usual cause, an executor that is down.
 - **Limit:** If the executor is down between a result and its acknowledgement, another process's next commit reports that result again. No protocol can tell a lost result from a lost acknowledgement.
 - **Test:** `TestPlainCommitAfterALostCall`, `TestClientRepeatsAFailedAcknowledgement`, `TestRunReportsTheExpiryOfAnUnconfirmedMount` and `TestKeptMountHasThePreconditionsOfItsRun` in `test/writeback`. `TestResultWithoutAcknowledgementIsReportedTwice` is an expected failure.
+
+## Review
+
+A model that did not write the code checked the argument. **It holds.** The executor's record is the same whether the reply or the acknowledgement was lost, so it must repeat the result or risk that nobody gets it, and the second would hide a saved commit.
+By `reportOutcome`, a commit without a key that has later changes still executes, unless the result was a replay or a fork. Nothing is applied twice.

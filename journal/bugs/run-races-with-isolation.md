@@ -11,3 +11,8 @@
   and a command that has made its own mount namespace, as sandboxes do, receives no later mount. The test below shows that with the cover in place.
   Only a root file system from an allowlist ends this ([run-isolation.md](../run-isolation.md#options)), and runs need their user's tools and directories.
 - **Test:** `TestSandboxInARunReadsALaterCopy` in `test/knownbugs`, as an expected failure. It shows the case that needs no race.
+
+## Review
+
+A model that did not write the code checked the argument. **It holds for a portable executor.** Landlock also binds a nested namespace, but it only allows whole subtrees, so it is the same allowlist, and it forbids the mounts that sandboxes make.
+A BPF security module could deny single inodes. It needs root and a boot option, and was not tried.

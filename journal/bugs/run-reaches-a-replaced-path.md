@@ -7,3 +7,8 @@
 - **Why no fix:** Each name of `PATH` is either the host's directory entry, which the host can remove or rename, or an entry of a private tmpfs. So only a private tmpfs over every ancestor, `/` included, makes the path independent of the host.
   A file that the command creates in such an ancestor, such as `/tmp` or its home directory, would vanish with the run or be refused. That would harm ordinary runs, while this bug takes a removal on the host and is reported. [A prototype](../run-root.md#tried-and-not-kept) broke Git, npm and Python.
 - **Test:** `TestRunReadsTheHostsDirectoryAfterItsPathIsReplaced` in `test/knownbugs`, as an expected failure.
+
+## Review
+
+A model that did not write the code checked the argument. **It holds, and the attempt was real.** A bind mount of `PATH` in the host's namespace would make its removal fail with `EBUSY`, but would not stop the rename of a parent or a new link,
+and a killed `run` would leave it behind. That was not tried.

@@ -42,3 +42,9 @@ That was not built, because the image broke three things that hold today:
 - Running mounts hold the one image, so deleting the cache would free no space until the last of them ends, not only the segments that each reads.
 
 A machine without Btrfs or loop devices would keep the bug. A data directory on Btrfs gives the first table's `EIO` without any of these costs.
+
+## Review
+
+A model that did not write the code checked the argument. **It holds, and the attempts were real.** The test kernel's configuration has neither `CONFIG_FS_VERITY` nor `CONFIG_MD`, so verity code could not be tested; a kernel with them is untried.
+The reflink variant is no small fix. It needs the cache on Btrfs or XFS, and the unnamed file would have to get each append and outlive the executor.
+It would stop only root's write through the cache's path, and not corruption on the disk, which is the case inside the fault model.

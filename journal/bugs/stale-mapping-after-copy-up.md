@@ -9,3 +9,7 @@
   overlayfs has no option for that. A process that intercepted each `open` would make reads depend on the executor (M3), and count them against the size limit. Copying all files at the mount is the copy backend.
 - **Avoid it** by opening the file for writing before mapping it, or with the copy backend.
 - **Test:** `TestReadOnlyMappingMissesWritesAfterCopyUp` in `test/knownbugs`, as an expected failure.
+
+## Review
+
+A model that did not write the code checked the argument. **It holds.** Only a copy-up before each `mmap` would help, and that needs a process on the read path or a copy of every file, which is the copy backend.

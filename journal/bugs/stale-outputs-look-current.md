@@ -28,3 +28,7 @@ Equal times satisfy neither, because `make` and `test input -nt output` take a t
 which is the service's purpose. A caller can ask for it with `--require-unchanged`, or name the output with `config --regenerable`. [Three weaker rules](../modification-times.md) fail likewise.
 
 **Test.** `TestUndeclaredOutputOfAnOldInputLooksCurrent` in `test/knownbugs`, as an expected failure.
+
+## Review
+
+A model that did not write the code checked the argument. **It holds.** The two histories are equal in everything that a file system reports, also with tracked reads, and need opposite times.

@@ -31,3 +31,7 @@ In a detached bind mount: a process that has only a mapping or a deleted file of
 
 **Tests.** `internal/executor/snapshot/backends/users_test.go` and `test/knownbugs/detachedreader_test.go`.
 `TestUnprivilegedCheckMissesAnotherUsersProcess` in `internal/executor/snapshot/usage` shows the first open case, as an expected failure.
+
+## Review
+
+A model that did not write the code checked the argument. **It holds for an executor without root.** `/proc` denies it another user's directories and descriptors. A lease would reveal an open regular file, but not a working directory.

@@ -18,3 +18,8 @@ and [so does a mount that finds this mode without a record](mount-point-stays-cl
 and `rm -rf` could then not delete the directory. The kernel mounts a directory only on a directory, so the placeholder cannot lie beneath the mount.
 
 **Tests.** `TestUnrecoveredMountFailsEveryAccess`, `TestMountPointDeniesAccessBeforeTheExecutorStarts`. `TestMountIsEmptyBeforeTheExecutorStarts` shows root's case as an expected failure.
+
+## Review
+
+A model that did not write the code checked the argument. **It holds for the time before the executor starts.** Root passes every mode, and no snapws process runs then. A marker file in the covered directory would change the listing, but fail no access.
+An orderly stop cannot put the link in place, because mounts outlive the executor.
