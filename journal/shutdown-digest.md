@@ -23,3 +23,6 @@ A stop costs one capture and one synced write for each writable mount. A start a
 
 **Not built:** a descriptor in the device server that outlives the executor, so that `syncfs` would report the errors of its downtime. The kernel keeps an error until some `syncfs` reports it,
 and no other program can open the pool. On a shared file system, another program's `syncfs` during the downtime can still hide one.
+
+A model that did not write the code checked that remainder. Without the descriptor it spans the executor's whole downtime, not only the time in which every snapws process is dead, as the known issue used to say.
+The descriptor would narrow it, but nothing can close it: the kernel reports an error that was already seen only to descriptors that were open before.
