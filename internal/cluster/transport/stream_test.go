@@ -182,8 +182,8 @@ func TestStreamThatLosesPacketsIsAvoidedAndEnds(t *testing.T) {
 	socket, err := f.lastConnection.Load().SyscallConn()
 	require.NoError(t, err)
 	require.NoError(t, socket.Control(func(descriptor uintptr) {
-		dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
-		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
+		// The kernel drops each incoming packet, because its TTL is lower.
+		require.NoError(t, unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MINTTL, 255))
 	}))
 	lost := make(chan error)
 	go func() { _, err := f.call(t.Context(), "/test", ""); lost <- err }()
