@@ -133,7 +133,7 @@ func (i *instance) collectReads() *pb.TrackedReads {
 		keys = slices.DeleteFunc(keys, func(key string) bool { return !filter.IsTracked(key) })
 		return append(keys, filter.ListLinks(keys)...)
 	}
-	for _, key := range append(selectKeys(taken.Opened), filter.ListOutwardLinks()...) {
+	for _, key := range append(selectKeys(append(taken.Opened, i.commitState.TakeMovedKeys()...)), filter.ListOutwardLinks()...) {
 		t.isRead[key] = true
 	}
 	for _, key := range taken.Outdated {

@@ -59,6 +59,30 @@ func TestReadIsTrackedUnderEveryName(t *testing.T) {
 	}
 }
 
+func TestReadIsTrackedAfterItsMoveIsCommitted(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Overlay})
+	for _, test := range []struct{ move, change, read, stalePath string }{
+		{"mv a moved", "echo 2 > moved", "cat moved", "moved"},
+		{"ln a linked", "echo 2 > linked", "cat linked", "linked"},
+		{"mv d moved", "echo 2 > moved/a", "cat moved/a", "moved/a"},
+		{"mv d moved", "touch moved/new", "ls moved", "moved/new"},
+		{"mkdir created; chmod 600 a; chmod 700 d", "echo 2 | tee a created/new d/new", "true", ""},
+	} {
+		t.Log(test)
+		w := newWorkspace(t, cluster, "mkdir d; echo 1 | tee a d/a")
+		r := w.mountTracked(test.move, "**")
+		r.commit(plain)
+		w.change(test.change)
+		if r.execute(test.read); test.stalePath != "" {
+			r.requireStale(test.stalePath)
+		} else {
+			r.commit(plain)
+		}
+		r.requireReadTracking("exact")
+	}
+}
+
 // The count of files is prime, so the listener's readers cannot divide the batch evenly.
 func TestLargeBatchOfReadsIsExact(t *testing.T) {
 	t.Parallel()

@@ -92,6 +92,7 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 			return nil, err
 		}
 	}
+	c.recordMovedEntries()
 	if err := c.resolveReplayedChanges(ctx); err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/snapshot/reads"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
@@ -42,6 +43,44 @@ func (l *CommitState) readTrackedReads() *pb.TrackedReads {
 		return nil
 	}
 	return l.getReads()
+}
+
+// recordMovedEntries notes the changes that may be moves or links. A read is recorded under the path at which the executor has put
+// its inode, so a later one would miss the path that this commit saves. The other files with new content were opened, and count as read anyway.
+func (c *commit) recordMovedEntries() {
+	if c.getReads == nil || c.proposal != nil {
+		return
+	} else if c.movedEntries == nil {
+		c.movedEntries = map[string]manifest.Entry{}
+	}
+	isSourceID := map[snapshot.DirectoryID]bool{}
+	for change := range c.changes.All() {
+		if change.Before.Kind == manifest.Directory {
+			isSourceID[c.getSavedDirectoryID(change.Before.Path)] = true
+		}
+		if change.After.Kind == manifest.File && (change.Before.Kind != manifest.File || !slices.Equal(change.Before.Chunks, change.After.Chunks)) {
+			c.movedEntries[change.After.Path] = change.After
+		}
+	}
+	if len(isSourceID) == 0 {
+		return
+	}
+	for _, path := range changeset.ListChangedDirectories(c.capture.Tree, c.changes, func(changeset.Change) bool { return true }) {
+		if directoryID := c.capture.GetDirectoryID(path); isSourceID[directoryID] && directoryID != c.getSavedDirectoryID(path) {
+			c.movedEntries[reads.GetListingKey(path)] = c.capture.Tree.Get(path)
+		}
+	}
+}
+
+// TakeMovedKeys returns the paths to which the mount's commits since the last call have saved a move. They count as read. No commit may be pending.
+func (l *CommitState) TakeMovedKeys() (keys []string) {
+	for key, entry := range l.movedEntries {
+		if l.savedTree.Get(entry.Path).HasSameContent(entry) {
+			keys = append(keys, key)
+		}
+	}
+	l.movedEntries = nil
+	return keys
 }
 
 // A headTree is a generation that was the newest during the call that returned it.
