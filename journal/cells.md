@@ -71,3 +71,7 @@ All executors were simulated, and each used one cell. No call failed, and no ans
 
 That misses the target of 3.5 times. Each leader used the same 2.05 cores with four cells as with one, and cells exchange nothing on a run's path. So I suspect the machine's shared caches,
 hardware threads and kernel, but have not shown that. Only separate machines can. Ten minutes, 10,000 sessions, 2,000,000 workspaces and real executors beside the simulated ones are not measured.
+
+## On separate machines
+
+The question that one machine left open: do four cells reach 3.5 times one when they share no processor, cache or kernel, and do they hold 5,000 runs a second for ten minutes at full size?
