@@ -176,3 +176,23 @@ func TestPurgeOfAForkErasesWhatItsMountUploadedToAnotherCell(t *testing.T) {
 	})
 	require.Empty(t, f.findFiles(secret))
 }
+
+func TestForkOfAMissingWorkspaceAssignsNoNamespace(t *testing.T) {
+	f, ctx := startCells(t, testcluster.Config{CellCount: 2}), t.Context()
+	for _, source := range []string{"one/absent", "unassigned/absent"} {
+		_, err := f.api.Fork(ctx, source, "new/fork", client.ForkOptions{})
+		require.ErrorIs(t, err, client.ErrNotFound)
+	}
+	require.Equal(t, map[string]int{"zero": 0, "one": 1}, f.getCells())
+
+	// An executor that has not cached the namespace repeats the request without its source.
+	f.Create("zero/source", "")
+	options := client.ForkOptions{RequestID: "request"}
+	created, err := f.api.Fork(ctx, "zero/source", "new/fork", options)
+	require.NoError(t, err)
+	f.runJSON(0, nil, "delete", "zero/source")
+	replayed, err := f.Executors[1].Client.Fork(ctx, "zero/source", "new/fork", options)
+	require.NoError(t, err)
+	require.True(t, replayed.Replayed)
+	require.Equal(t, created.GenerationID, replayed.GenerationID)
+}

@@ -57,6 +57,19 @@ func (s *Set) CreateNamespace(ctx context.Context, assignment *pb.AssignNamespac
 	return cell, err
 }
 
+// NeedsAssignment reports whether the creation of workspaceName would assign its namespace to one of several cells.
+func (s *Set) NeedsAssignment(ctx context.Context, workspaceName string) (bool, error) {
+	namespace := manifest.GetNamespace(workspaceName)
+	if namespace == "" || len(s.List()) == 1 {
+		return false, nil
+	}
+	if err := s.Route(ctx, workspaceName, func(*Cell) error { return nil }); err != nil { // It caches an assigned namespace.
+		return false, err
+	}
+	_, isCached := s.namespaces.getCell(namespace)
+	return !isCached, nil
+}
+
 // RouteAll passes call the cell of each operand, which is cell 0 if its namespace has none. It repeats a call that fails with apierror.IsWrongCell.
 func (s *Set) RouteAll(ctx context.Context, operands []Operand, call func([]*Cell) error) error {
 	attempt := func(usesCache bool) (err error) {

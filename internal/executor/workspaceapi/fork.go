@@ -11,6 +11,7 @@ import (
 	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/cellclient"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/format/chunk"
@@ -29,6 +30,9 @@ func (r *Router) Fork(ctx context.Context, request *pb.ForkRequest) (response *p
 	if err := cmp.Or(nameErr, ValidateTTL(request.GetTtlNs())); err != nil {
 		return nil, err
 	}
+	if err := r.checkSourceBeforeAssignment(ctx, request); err != nil {
+		return nil, storageclient.MarkUnapplied(err)
+	}
 	operands := []cellclient.Operand{{Name: request.GetSource()}, {Name: request.GetWorkspace(), IsNew: true}}
 	err := r.cells.RouteAll(ctx, operands, func(cells []*cellclient.Cell) (err error) {
 		source, target := r.GetService(cells[0].Index), r.GetService(cells[1].Index)
@@ -44,6 +48,16 @@ func (r *Router) Fork(ctx context.Context, request *pb.ForkRequest) (response *p
 		return err
 	})
 	return response, err
+}
+
+// checkSourceBeforeAssignment prevents a permanent assignment for a fork of a missing workspace.
+// A repeated request needs no source, and its namespace already has a cell.
+func (r *Router) checkSourceBeforeAssignment(ctx context.Context, request *pb.ForkRequest) error {
+	needsAssignment, err := r.cells.NeedsAssignment(ctx, request.GetWorkspace())
+	if needsAssignment {
+		_, err = r.GetWorkspace(ctx, request.GetSource())
+	}
+	return err
 }
 
 func (s *Service) forkInCell(ctx context.Context, fork *pb.ForkWorkspace, requestKey string) (*pb.CreateResponse, error) {
