@@ -29,9 +29,9 @@ func (a *app) newListCommand() *cobra.Command {
 			}
 			a.progress.clear()
 			if a.json {
-				return a.streamWorkspacesAsJSON(executor.IterateWorkspaces(ctx, options))
+				return a.streamWorkspacesAsJSON(prefetchWorkspaces(ctx, executor, options))
 			}
-			return a.streamWorkspacesAsText(executor.IterateWorkspaces(ctx, options))
+			return a.streamWorkspacesAsText(prefetchWorkspaces(ctx, executor, options))
 		})
 	flags := command.Flags()
 	addNameFlag(flags, &options.Prefix, "prefix", "list only the workspaces whose names start with `P`")
@@ -48,6 +48,32 @@ func (a *app) newListCommand() *cobra.Command {
 		command.MarkFlagsMutuallyExclusive("deleted", name)
 	}
 	return command
+}
+
+// prefetchWorkspaces is IterateWorkspaces, and reads the next page while the caller prints.
+func prefetchWorkspaces(ctx context.Context, executor *client.Client, filter client.WorkspaceFilter) iter.Seq2[client.Workspace, error] {
+	const pageLength = 1000
+	type result struct {
+		workspace client.Workspace
+		err       error
+	}
+	return func(yield func(client.Workspace, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		results := make(chan result, pageLength)
+		go func() {
+			defer close(results)
+			for workspace, err := range executor.IterateWorkspaces(ctx, filter) {
+				results <- result{workspace, err}
+			}
+		}()
+		isStopped := false
+		for next := range results {
+			if isStopped = isStopped || !yield(next.workspace, next.err); isStopped {
+				cancel()
+			}
+		}
+	}
 }
 
 // streamWorkspacesAsJSON prints one object. An error after the first workspace becomes its field "error".
