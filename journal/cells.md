@@ -70,8 +70,27 @@ All executors were simulated, and each used one cell. No call failed, and no ans
 | worst p99 of a call, with four | 63 ms | 48 ms | 48 ms |
 
 That misses the target of 3.5 times. Each leader used the same 2.05 cores with four cells as with one, and cells exchange nothing on a run's path. So I suspect the machine's shared caches,
-hardware threads and kernel, but have not shown that. Only separate machines can. Ten minutes, 10,000 sessions, 2,000,000 workspaces and real executors beside the simulated ones are not measured.
+hardware threads and kernel, but have not shown that. Only separate machines can.
 
 ## On separate machines
 
 The question that one machine left open: do four cells reach 3.5 times one when they share no processor, cache or kernel, and do they hold 5,000 runs a second for ten minutes at full size?
+
+The build was 62d0086. Each cell had five 4-core AMD EPYC virtual machines and 500,000 workspaces, and one of 8 cores for `bench scale`. Two more each had a real executor, which ran `snapws bench` on all four cells.
+User-space network tunnels took half a core of each leader, and the hosts 3 to 10%. Machines differed by up to 2x, and so did one cell from minute to minute. Each row is one trial.
+
+| in this order; runs a second | cell 0 | 1 | 2 | 3 | p99 of a call |
+| --- | --- | --- | --- | --- | --- |
+| all at once for 12 s, 128 calls in flight, 10,000 open runs each | 2,275 | 1,758 | 1,498 | 2,478 | 69 to 124 ms |
+| open loop, 100,000 open runs and 2,000 busy executors each: offered | 1,400 | 1,150 | 1,000 | 1,450 | all fell behind within 2 minutes |
+| the same with 1,000 busy executors and 1,500 nearly idle ones | 1,400 | 1,150 | 1,000 | 1,450 | all fell behind within 4 minutes |
+| the first row again, one cell at a time | 2,057 | 1,377 | 1,127 | 1,347 | 114 to 177 ms |
+| the third row for 6 minutes, with 64 calls in flight in place of the open loop | 1,404 | 1,213 | 971 | 1,307 | 80 to 115 ms |
+
+- **Cells add up.** None was faster alone, and the first row's 8,009 are 3.9 times the fastest cell alone. That comparison flatters, because the aborted trials had left history and pins: within the first row the factor is 3.2, since the machines differ.
+- **5,000 a second for ten minutes is missed.** With the nearly idle and the real executors, the last row has 4,979. The time allowed no more than six minutes.
+  No call of the simulated executors failed in it, and no answer was wrong. The real ones saved all 8,369 runs, with a p99 overhead of 227 to 409 ms.
+- **I guessed the open loop's rates from trials of 12 s,** at about two thirds of each. A cell sustains only 53 to 69% of that short trial's rate at full size, so the guess left no slack. [overload.md](overload.md#busy-workspaces) has what followed.
+  During those overloads the real executors had a p99 of up to 55 s, and still saved every run.
+- **The simulated executors flatter too.** Each has a session in one cell, where a real one has it in all four. So a cell had 2,500 sessions, and not 10,000.
+- **Against the release,** a fifth cell first ran 53cc2b5 and was then upgraded in place: 705, 632 and 712 runs a second, and then 953, 1,145 and 586. In the slowest trial the leader used only 1.6 cores, and I did not find out why.

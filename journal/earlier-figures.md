@@ -212,3 +212,30 @@ These are ranges over three runs on the same machine, whose other load dominates
 
 `BenchmarkZoneLoss` cuts off the leader's zone while 36 executors start mostly cold runs. That zone's runs wait for its return. In the others, the p99 overhead is 534 ms
 in the first 5 s, against 167 ms before (one run on a 32-core AMD EPYC VM). [journal/fault-suite.md](fault-suite.md#runs) lists the suite's long runs.
+
+## Real executors
+
+These are from one run each of release 1e12859 or its predecessors, on workspaces at least 100 times smaller than the reference traffic's. [performance.md](../docs/performance.md) has later builds at full size.
+
+Nine 4-core storage nodes and up to 15 machines of executors ran in three zones, 3 ms apart, with `snapws bench play` at
+`--rate 111 --workspaces 2000 --mean-size 5MB --run-time 10s --warmup 20s --duration 60s`. All runs were saved, and no answer was wrong. Overhead per run, in ms:
+
+| executors | p50 | **p99** | p99, light and warm | p99, light and cold |
+| --- | --- | --- | --- | --- |
+| 10 | 26 | **142** | 75 | 366 |
+| 100 | 36 | **138** | 92 | 314 |
+| 800 | 38 | **139** | 97 | 200 |
+
+When all 800 executors were killed and restarted at once, commits stopped for 1.6 s, and latency was normal within 5 s. [The journal](earlier-figures.md#failover-under-load) has the cost of losing a leader or a zone.
+
+## Executors on one machine
+
+`CGO_ENABLED=0 go test -tags integration ./test/soak -v -executors 1000 -timeout 0` runs five storage nodes and 1,000 real executors on one kernel. Each executor has its own ext4 in RAM and `GOMAXPROCS=2`.
+The load is 111 runs a second of 140 s on 15,000 workspaces of 100 kB, for 30 minutes. The figures are from one run of an earlier release on a shared 32-core AMD EPYC VM. All 199,773 runs were saved, and no answer was wrong.
+
+| | |
+| --- | --- |
+| overhead per run, p50; p99 | 33 ms; **109 ms** |
+| resident set of a storage node in the last ten minutes, mean; largest | 835 MB; 993 MB, rising by 1.6 MB a minute |
+| the same of an executor | 41 MB; 57 MB, rising by 0.08 MB a minute |
+| highest rate with runs of 5 s (`-rate 55.5 -run Soak/ramp`) | 277 a second, with a p99 of 106 ms. At 333 the machine's processors are saturated. |

@@ -127,7 +127,7 @@ The other, on d839056 beside other jobs, broke at 222. Neither had a wrong answe
 
 ## Separate machines
 
-4-core AMD EPYC VMs in three zones 3 ms apart, whose network tunnels used the same cores. docs/sizing.md has the commands and the current tables.
+4-core AMD EPYC VMs in three zones 3 ms apart, whose network tunnels used the same cores. [earlier-figures.md](earlier-figures.md#real-executors) has the commands and the tables.
 The first runs with 10 and 100 executors used 314ab21, before the changes above, and the one with 800 used ef8ffce or a build minutes older, while earlier packs were due for re-encoding.
 With several executors on a machine a run also calls `locate`, which probably explains why 10 were fastest. Only one run in nine or ten was cold.
 

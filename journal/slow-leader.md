@@ -52,3 +52,13 @@ The leader now polls its followers during a stall, and needs one that has applie
   It hands over if enough followers for a quorum are faster, and resigns if the handover takes 200 ms.
 - The leader is short of processor time under 0.65 cores, if those followers have twice as much and at least 0.5.
   It is short of network with a round trip over 100 ms that its own queue does not explain, if theirs is a quarter of that.
+
+## Review
+
+A model that had not written the handover read it for safety, and found no fault. It ran no new test.
+
+- The comparison only chooses a successor. Its effects are Raft's own transfer and a step-down within the term, which changes neither the log nor a vote. Reads use a read index and no lease, so an early election cannot make one stale.
+- A follower drops the appends and heartbeats of a term whose leader has resigned. That is message loss. `Tick` drains Raft first, so a deposed leader cannot resign in its successor's term.
+- The leader resigns only if a quorum of the other voters is active and not demoted. Otherwise it retains the longest log and goes on leading.
+
+So a slow leader stays if one of three nodes, or two of five, are down or no faster.

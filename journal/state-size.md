@@ -9,7 +9,7 @@ One cell must serve 1,500 runs a second on 500,000 workspaces. Four things grew 
 | Every commit left about 300 bytes of result, and its small files, on every node for a day to a week. | record sizes |
 | Each node scanned the whole pack catalog four times a minute. | the code, and `BenchmarkPeriodicPasses` |
 
-[docs/sizing.md](../docs/sizing.md) has the figures of a whole cell.
+[request-path.md](request-path.md#result) has the figures of a whole cell.
 
 ## Apply
 

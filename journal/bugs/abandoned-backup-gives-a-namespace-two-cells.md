@@ -8,5 +8,8 @@
   `importNamespaces` keeps an entry that disagrees with another cell's list.
 - **Why no fix:** Both copies have acknowledged commits, so only an operator can choose one, and the other cell must then hide its workspaces from names, listings and quotas.
   No command does that. Refusing the namespace in both cells would leave no way to read either copy.
+- **Left to try:** Two guards would reject the restore before it does harm. Neither is built, and neither closes every case.
+  `cluster init` could record each restore beside the CA, and reject a later backup of the replaced cluster. That misses a history that `declare-lost` abandoned, and rejects the harmless correction of a wrong choice of backup.
+  `cluster bootstrap` could compare the backup's namespaces with those of the other cells. That is exact, but only while they run, and a restore of all cells starts with none.
 - **Avoid it:** After a restore, use only the restored backup, an older one, or one that was made afterwards. `verify` exits 1 and names the namespace.
 - **Test:** `TestBackupOfAnAbandonedHistoryGivesANamespaceTwoCells` in `test/knownbugs`, as an expected failure.
