@@ -226,7 +226,7 @@ Nine 4-core storage nodes and up to 15 machines of executors ran in three zones,
 | 100 | 36 | **138** | 92 | 314 |
 | 800 | 38 | **139** | 97 | 200 |
 
-When all 800 executors were killed and restarted at once, commits stopped for 1.6 s, and latency was normal within 5 s. [The journal](earlier-figures.md#failover-under-load) has the cost of losing a leader or a zone.
+When all 800 executors were killed and restarted at once, commits stopped for 1.6 s, and latency was normal within 5 s. [Failover under load](#failover-under-load) has the cost of losing a leader or a zone.
 
 ## Executors on one machine
 

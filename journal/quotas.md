@@ -60,6 +60,7 @@ The listing is about three times slower: each workspace takes three point reads 
 The memory does not depend on the count. `snapws version` of the same binary already had 57 MiB resident, against 28 MiB for the release's, which [came from the page cache](command-startup.md#a-later-round).
 A page's point reads now run on eight goroutines. On an idle 32-core machine, `BenchmarkList` of 30,000 then took 0.57, 0.49 and 0.52 s, against the release's 0.34, 0.33 and 0.36.
 The reads are mostly blocks that are not cached, because IDs are random. Copying each head's time into the table of names would remove them, at the cost of a write in every commit.
+The command and storage then still took turns. With the next page read while the command prints, `list --json` of 30,000 takes 0.40 to 0.44 s, against 0.56 to 0.66 s before and the release's 0.36 to 0.45 s (nine alternating runs each, idle machine).
 A first measurement gave 84 MiB, because the `ru_maxrss` of a child includes its parent's memory before the `exec`. A commit reads one more cached record, 9 in place of 8.
 
 ## Details
