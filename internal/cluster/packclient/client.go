@@ -71,6 +71,8 @@ type Client struct {
 	RetryTimeout time.Duration
 	// ReceiptRenewalInterval is how often an upload renews the receipts of its stored packs. Set it before the first call.
 	ReceiptRenewalInterval time.Duration
+	// GetUploadHedgeDelay is the hedge.Request.GetDelay of uploads. Set it before the first call.
+	GetUploadHedgeDelay func(firstLatency time.Duration) time.Duration
 	// WaitingReadClient carries the reads that a run waits for, so that they find an idle connection. Set it before the first call.
 	WaitingReadClient *http.Client
 
@@ -90,6 +92,7 @@ func New(httpClient *http.Client, cluster Cluster, zone string) *Client {
 	return &Client{
 		RetryTimeout: defaultRetryTimeout, WaitingReadClient: httpClient, httpClient: httpClient, cluster: cluster, zone: zone,
 		ReceiptRenewalInterval: defaultReceiptRenewalInterval,
+		GetUploadHedgeDelay:    getUploadHedgeDelay,
 		health:                 health.NewTracker(cluster), load: loadEstimate{readLatency: initialReadLatency},
 		uploadMemory: semaphore.NewWeighted(memorylimit.GetBudget(4, minUploadMemory, uploadMemoryLimit)),
 		spanSlots:    semaphore.NewWeighted(maxConcurrentSpans),

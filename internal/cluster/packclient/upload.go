@@ -318,7 +318,7 @@ func (c *Client) addReplicas(
 	responses := make([]*pb.PutShardResponse, len(candidates))
 	header, progressTimes := layout.GetShardHeader(0), make([]atomic.Pointer[time.Time], len(candidates))
 	_, err := c.runHedged(ctx, hedge.Request{
-		Candidates: candidates, RequiredCount: requiredCount, IsPartialUseful: true, GetDelay: getUploadHedgeDelay,
+		Candidates: candidates, RequiredCount: requiredCount, IsPartialUseful: true, GetDelay: c.GetUploadHedgeDelay,
 		Attempt: func(ctx context.Context, index int) (err error) {
 			recordProgress := func() { progressTimes[index].Store(new(time.Now())) }
 			recordProgress()

@@ -48,6 +48,8 @@ type Cluster struct {
 	membership atomic.Pointer[pb.Membership]
 	clock      atomic.Int64
 	users      userGroup
+	// interceptorCount is the number of nodes that have an interceptor.
+	interceptorCount atomic.Int64
 
 	mutex   sync.Mutex
 	machine *state.Machine
@@ -73,7 +75,7 @@ func Start(t testing.TB, nodeCount int, config packstore.Config) *Cluster {
 	for range nodeCount {
 		c.AddNode(pb.MemberStatus_MEMBER_STATUS_VOTER)
 	}
-	c.Client = c.NewClient(c, "a")
+	c.Client = c.hedgeOnlyUnderFaults(c.NewClient(c, "a"))
 	c.AdvanceClock(time.Second)
 	c.Maintain()
 	return c
@@ -94,6 +96,19 @@ func (c *Cluster) issueIdentity(subject identity.Subject) *identity.Identity {
 // NewClient returns the client of a new executor, which learns the membership from source.
 func (c *Cluster) NewClient(source packclient.Cluster, zone string) *packclient.Client {
 	return packclient.New(c.NewHTTPClient(zone), source, zone)
+}
+
+// hedgeOnlyUnderFaults makes client hedge an upload only while a node has an interceptor.
+// Otherwise a busy machine would add a replica, whose cancelled request can create a file after the upload has returned.
+func (c *Cluster) hedgeOnlyUnderFaults(client *packclient.Client) *packclient.Client {
+	getDelay := client.GetUploadHedgeDelay
+	client.GetUploadHedgeDelay = func(firstLatency time.Duration) time.Duration {
+		if c.interceptorCount.Load() == 0 {
+			return time.Hour
+		}
+		return getDelay(firstLatency)
+	}
+	return client
 }
 
 // NewHTTPClient returns an HTTP client with the identity of a new executor in zone.

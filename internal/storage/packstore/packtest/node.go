@@ -85,7 +85,7 @@ func (c *Cluster) StartNode() (*Node, *pb.Member) {
 	number := len(c.Nodes)
 	member := &pb.Member{Id: uint64(number + 1), Name: fmt.Sprint("storage-", number), Zone: string(rune('a' + number%3)), Address: listener.Addr().String()}
 	self := c.issueIdentity(identity.Subject{Name: member.Name, Role: identity.Storage, Zone: member.Zone})
-	node := &Node{Cluster: c, ID: member.Id, Client: packclient.New(transport.NewClient(self, identity.Storage), c, member.Zone)}
+	node := &Node{Cluster: c, ID: member.Id, Client: c.hedgeOnlyUnderFaults(packclient.New(transport.NewClient(self, identity.Storage), c, member.Zone))}
 	node.Boot(NewDisk())
 	c.Nodes = append(c.Nodes, node)
 	c.RunUntilCleanup(func(ctx context.Context) error { return transport.Serve(ctx, listener, self, node) })
@@ -125,10 +125,13 @@ func (n *Node) GetBootID() uint64 { return n.GetMember().GetBootId() }
 
 // Intercept replaces the node's interceptor. nil removes it.
 func (n *Node) Intercept(interceptor Interceptor) {
-	if interceptor == nil {
-		n.interceptor.Store(nil)
-	} else {
-		n.interceptor.Store(&interceptor)
+	var replacement *Interceptor
+	if interceptor != nil {
+		replacement = &interceptor
+		n.interceptorCount.Add(1)
+	}
+	if n.interceptor.Swap(replacement) != nil {
+		n.interceptorCount.Add(-1)
 	}
 }
 
