@@ -48,7 +48,7 @@ func TestViewsIgnoreCollectedChunksOfAnotherGeneration(t *testing.T) {
 	waitUntil(t, func() bool {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		return w.downloads[0].waiterCount == 2
+		return w.downloads[0].waiterCount.Load() == 2
 	})
 	g.markOpened()
 	require.NoError(t, mounts.Wait())

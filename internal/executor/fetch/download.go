@@ -44,7 +44,7 @@ type download struct {
 
 	ctx         context.Context
 	cancel      context.CancelFunc
-	waiterCount int // Guarded by the workspace's mutex.
+	waiterCount atomic.Int32 // It changes with the workspace's mutex held. Each incomplete mount adds one.
 	done        chan struct{}
 	err         error
 
@@ -83,7 +83,7 @@ func (o *operation) joinDownloads(view *View, isWhole bool, listRefs func() []ch
 	}
 	o.mutex.Lock()
 	for _, d := range joined {
-		d.waiterCount++
+		d.waiterCount.Add(1)
 	}
 	o.mutex.Unlock()
 	if started != nil {
@@ -100,7 +100,8 @@ func (o *operation) joinDownloads(view *View, isWhole bool, listRefs func() []ch
 func (d *download) start() {
 	w := d.workspace
 	w.mutex.Lock()
-	d.waiterCount, w.downloads = 1, append(w.downloads, d)
+	d.waiterCount.Store(1)
+	w.downloads = append(w.downloads, d)
 	w.mutex.Unlock()
 	w.retain()
 	w.fetcher.startTask(d.run)
@@ -142,7 +143,7 @@ func (o *operation) planDownloads(refs []chunk.Ref, running []*download) (joined
 func leaveDownloads(downloads []*download) {
 	for _, d := range downloads {
 		d.workspace.mutex.Lock()
-		if d.waiterCount--; d.waiterCount == 0 {
+		if d.waiterCount.Add(-1) == 0 {
 			d.cancel()
 		}
 		d.workspace.mutex.Unlock()

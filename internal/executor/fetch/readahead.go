@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	// The download becomes a scan when scanScore batches were read ahead, or after scanMissCount misses in any order.
 	// Windows within one file do not count: a scan relies on relays, and their order does not follow one reader's large file.
 	scanScore, scanMissCount = 6, 1024
+	// Many mounts reach both limits with scattered reads. So each adds missesPerMount, and from 4 mounts on each doubling lengthens the streak between files.
+	missesPerMount = 128
 	// A scan ends after patternTimeout without a sequential miss.
 	patternTimeout = 2 * time.Second
 
@@ -41,9 +44,9 @@ type readPattern struct {
 }
 
 // isScanning reports whether runs are reading so much that the whole download is urgent.
-func (p *readPattern) isScanning() bool {
-	isSequential := p.score >= scanScore && time.Since(p.sequentialTime) < patternTimeout
-	missesOften := len(p.streakLengths) >= scanMissCount && time.Since(p.missTime) < patternTimeout
+func (d *download) isScanning() bool {
+	isSequential := d.score >= scanScore && time.Since(d.sequentialTime) < patternTimeout
+	missesOften := len(d.streakLengths) >= scanMissCount+missesPerMount*int(d.waiterCount.Load()-1) && time.Since(d.missTime) < patternTimeout
 	return isSequential || missesOften
 }
 
@@ -67,7 +70,7 @@ func (d *download) recordMiss(positions []int32) (isSequential bool) {
 	case d.batches[index].window > 0:
 	case index > 0 && d.batches[index-1].window > 0 && isAfterClaims:
 		d.readAhead(first, min(2*d.batches[index-1].window, maxWindow))
-	case length >= minStreakLength:
+	case length >= minStreakLength+bits.Len(uint(d.waiterCount.Load()/4)) || length >= minStreakLength && d.isWithinFile(first):
 		d.readAhead(first, minWindow)
 	default:
 		return false

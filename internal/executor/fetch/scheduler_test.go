@@ -41,7 +41,24 @@ func newIdleDownload(chunkCount, chunkSize int) *download {
 		d.refs[index].Size = chunkSize
 	}
 	d.planBatches()
+	d.waiterCount.Store(1)
 	return d
+}
+
+func TestScatteredMissesOfManyMountsStartNoScan(t *testing.T) {
+	const mountCount = 25
+	random, d := rand.New(rand.NewPCG(1, 1)), newIdleDownload(80_000, 25_000)
+	d.waiterCount.Store(mountCount)
+	for range mountCount * 100 {
+		d.recordMiss([]int32{random.Int32N(80_000)})
+	}
+	require.False(t, d.isScanning())
+	for offset := range int32(2 * minStreakLength) {
+		for thread := range int32(8) {
+			d.recordMiss([]int32{thread*10_000 + 40 + offset})
+		}
+	}
+	require.True(t, d.isScanning(), "one of the mounts reads everything")
 }
 
 func TestOnlySequentialMissesStartAScan(t *testing.T) {

@@ -66,7 +66,7 @@ func TestCancelledWaiterDoesNotFailTheOthers(t *testing.T) {
 	waitUntil(t, func() bool {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		return w.downloads[0].waiterCount == 2
+		return w.downloads[0].waiterCount.Load() == 2
 	})
 	cancel()
 	require.ErrorIs(t, first.Wait(), context.Canceled)
