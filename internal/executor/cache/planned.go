@@ -17,6 +17,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -48,6 +49,8 @@ type Observer interface {
 // plan is the part of a planned Segment that others lack.
 type plan struct {
 	workspace *Workspace
+	// treeDigest names a tree that has all of the segment's chunks, or is zero.
+	treeDigest manifest.Digest
 	// writeMutex serializes the writes, so that none follows the one that completes the segment.
 	writeMutex sync.Mutex
 	// isPresent has one element for each extent. It changes with both writeMutex and the segment's mutex held.
@@ -124,9 +127,9 @@ func layOutPlan(refs []chunk.Ref, byteCount int64) (layouts [][]extent) {
 	return append(layouts, slices.DeleteFunc(lanes, func(extents []extent) bool { return len(extents) == 0 })...)
 }
 
-// PlanChunks gives positions to those of refs that have none, unless they take fewer than minBytes, and returns the rest, which may alias refs.
-// It evicts unused workspaces if it must, and otherwise fails with no_space.
-func (w *Workspace) PlanChunks(refs []chunk.Ref, minBytes int64) (unplanned []chunk.Ref, err error) {
+// planChunks gives positions to those of refs that have none, unless they take fewer than minBytes, and returns the rest, which may alias refs.
+// It evicts unused workspaces if it must, and otherwise fails with no_space. treeDigest is that of a tree with all refs, or zero.
+func (w *Workspace) planChunks(refs []chunk.Ref, minBytes int64, treeDigest manifest.Digest) (unplanned []chunk.Ref, err error) {
 	w.planMutex.Lock()
 	defer w.planMutex.Unlock()
 	var byteCount int64
@@ -171,6 +174,7 @@ func (w *Workspace) PlanChunks(refs []chunk.Ref, minBytes int64) (unplanned []ch
 		w.index = make(index, len(unplanned)) // A map that grows would rehash under the mutex.
 	}
 	for _, segment := range segments {
+		segment.plan.treeDigest = treeDigest
 		w.slot.addUsage(segment.size)
 		for _, e := range segment.extents {
 			w.index.add(segment, e, false)

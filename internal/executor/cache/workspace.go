@@ -160,7 +160,7 @@ func (w *Workspace) ListMissing(tree manifest.Tree) []chunk.Ref {
 	return w.listChunks(&w.complete, tree, func(entry indexEntry) bool { return !entry.isPresent })
 }
 
-// PlanTree is PlanChunks for the chunks of tree, and also returns the size of those that had no position.
+// PlanTree is planChunks for the chunks of tree, and also returns the size of those that had no position.
 // Its cost is the difference from the last planned tree.
 func (w *Workspace) PlanTree(tree manifest.Tree, minBytes int64) (unplanned []chunk.Ref, byteCount int64, err error) {
 	w.mutex.RLock()
@@ -170,7 +170,7 @@ func (w *Workspace) PlanTree(tree manifest.Tree, minBytes int64) (unplanned []ch
 	for _, ref := range refs {
 		byteCount += int64(ref.Size)
 	}
-	if unplanned, err = w.PlanChunks(refs, minBytes); err == nil && len(unplanned) == 0 {
+	if unplanned, err = w.planChunks(refs, minBytes, tree.Digest()); err == nil && len(unplanned) == 0 {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		if w.indexVersion == indexVersion { // AttachPlanned need not look up each chunk again.

@@ -39,7 +39,7 @@ func EstimateSize(tree manifest.Tree) int64 { return tree.TotalBytes() + int64(t
 
 // NewWriter plans or reserves space for refs. It evicts unused workspaces if it must, and otherwise fails with no_space.
 func (w *Workspace) NewWriter(refs []chunk.Ref) (*Writer, error) {
-	unplanned, err := w.PlanChunks(refs, MinPlannedBytes)
+	unplanned, err := w.planChunks(refs, MinPlannedBytes, manifest.Digest{})
 	if err != nil {
 		return nil, err
 	}

@@ -112,6 +112,8 @@ type workspace struct {
 	manifestSlot chan struct{}
 	// startMutex serializes the start of downloads, so that no two have the same chunk.
 	startMutex sync.Mutex
+	// planMutex serializes planView.
+	planMutex sync.Mutex
 
 	// minIndex is a log index at which every view's generation was pinned, or 0.
 	minIndex atomic.Uint64

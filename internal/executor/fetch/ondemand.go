@@ -38,7 +38,7 @@ func (o *operation) attachOnDemand(ctx context.Context, view *View) error {
 			view.isComplete.Store(true)
 			return nil
 		}
-		few, unplannedBytes, err := o.PlanTree(view.Tree(), minPlannedBytes)
+		few, unplannedBytes, err := o.planView(view, minPlannedBytes)
 		if apierror.HasCode(err, apierror.NoSpace) && o.Reclaim() {
 			continue
 		} else if err != nil {
@@ -64,6 +64,17 @@ func (o *operation) attachOnDemand(ctx context.Context, view *View) error {
 		}
 	}
 	return newLostChunksError(view)
+}
+
+// planView is PlanTree for one view at a time, so that only the first of concurrent cold mounts lists every chunk.
+func (o *operation) planView(view *View, minBytes int64) (unplanned []chunk.Ref, byteCount int64, err error) {
+	o.planMutex.Lock()
+	defer o.planMutex.Unlock()
+	if view.awaitedBytes.Load() == 0 { // Another view may have planned meanwhile.
+		awaitedBytes, _ := o.SummarizeAwaited()
+		view.awaitedBytes.Store(awaitedBytes)
+	}
+	return o.PlanTree(view.Tree(), minBytes)
 }
 
 // resolveNeighbors keeps the view's reads from depending on chunks of other generations, which storage may collect. Readahead across files would
