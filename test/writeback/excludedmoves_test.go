@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,14 +24,20 @@ func TestExcludedEntriesDoNotCountAgainstTheLimit(t *testing.T) {
 var excludedTargetPattern = regexp.MustCompile(`was moved to the excluded path "([^"]*)"`)
 
 // commitSavingMoves repeats a commit with --save for each move that refuses it, and returns those targets.
-func (r *run) commitSavingMoves(options client.CommitOptions) []string {
+// It accepts one refusal for a gap in the rename record if untracedTargets, which it then saves, is not empty.
+func (r *run) commitSavingMoves(options client.CommitOptions, untracedTargets ...string) []string {
 	r.t.Helper()
 	for {
 		_, err := r.client.Commit(r.t.Context(), r.Path, options)
 		if err == nil {
 			return options.Save
 		}
-		match := excludedTargetPattern.FindStringSubmatch(requireCode(r.t, err, client.ErrInvalidArgument).Message)
+		message := requireCode(r.t, err, client.ErrInvalidArgument).Message
+		if len(untracedTargets) > 0 && strings.Contains(message, "repeat the commit with --omit .") {
+			options.Omit, options.Save, untracedTargets = []string{"."}, untracedTargets, nil
+			continue
+		}
+		match := excludedTargetPattern.FindStringSubmatch(message)
 		require.NotNil(r.t, match, err)
 		require.NotContains(r.t, options.Save, match[1])
 		if options.Save = append(options.Save, match[1]); options.Paths != nil {

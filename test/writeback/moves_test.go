@@ -343,12 +343,16 @@ func (h *moveHistory) rebase(isLive bool) {
 // commit passes --save for the excluded files that no refusal protects, and for those that one names.
 func (h *moveHistory) commit() {
 	var options client.CommitOptions
+	var untracedTargets []string
 	for _, file := range h.files {
+		if !testcluster.HasPrivilege() { // The rename record then loses a file that moved into a new directory and was replaced there.
+			untracedTargets = append(untracedTargets, file.path)
+		}
 		if (file.isOverwritten || file.isOutput) && !strings.HasPrefix(file.path, "build/") && !strings.HasPrefix(file.path, "dist/") {
 			options.Save = append(options.Save, file.path)
 		}
 	}
-	h.r.commitSavingMoves(options)
+	h.r.commitSavingMoves(options, untracedTargets...)
 }
 
 func TestDeletedTargetOfAnExcludedMoveIsADeletion(t *testing.T) {
