@@ -158,6 +158,7 @@ func (f *fixture) findFiles(text string) (paths []string) {
 }
 
 func TestPurgeOfAForkErasesWhatItsMountUploadedToAnotherCell(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	f, ctx := startCells(t, testcluster.Config{CellCount: 2, ExecutorCount: 1}), t.Context()
 	f.Create("zero/source", "")
 	content := make([]byte, 2<<20)

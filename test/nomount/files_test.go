@@ -85,7 +85,7 @@ func (f *fixture) requirePut(path, content string, baseGeneration uint64) client
 }
 
 func TestFiles(t *testing.T) {
-	runSubtests(t, testcluster.Config{}, map[string]func(*testing.T, *fixture){
+	runSubtests(t, testcluster.Config{StorageCount: 3}, map[string]func(*testing.T, *fixture){
 		"ListEqualsMount": testListEqualsMount, "ReadRanges": testReadRanges, "Put": testPut, "PutFollowsPathRules": testPutFollowsPathRules,
 		"PutRefusesBadInput": testPutRefusesBadInput, "CommandLine": testFileCommands,
 		"UnchangedPutChecksItsGroup": testUnchangedPutChecksItsGroup, "PatchOfReservedNames": testPatchOfReservedNames,

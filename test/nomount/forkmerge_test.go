@@ -34,6 +34,7 @@ func (f *fixture) fork(suffix string) *fixture {
 
 // The same random work is committed from one mount to a workspace, and merged from a fork into its twin. A conflict starts a new mount and fork.
 func testForkMergesEqualCommitsOfOneMount(t *testing.T, f *fixture) {
+	testcluster.RequireIntegration(t)
 	twin, random := f.newTwin(), rand.New(rand.NewPCG(44, 1))
 	for _, each := range []*fixture{f, twin} {
 		each.create("mkdir d index && echo start | tee a b log.md")

@@ -86,6 +86,7 @@ func summarizeCommit(result client.CommitResult, err error) string {
 
 // The same random work is committed from a mount to one workspace, and merged as a proposal into its twin.
 func testMergeEqualsACommit(t *testing.T, f *fixture) {
+	testcluster.RequireIntegration(t)
 	fixtures, random, codes := []*fixture{f, f.newTwin()}, rand.New(rand.NewPCG(44, 0)), map[client.Code]int{}
 	for _, each := range fixtures {
 		each.create("echo start | tee a b log.md")

@@ -40,7 +40,7 @@ func (f *fixture) requireEventIsDiff(next func() (client.WatchEvent, error), gen
 }
 
 func TestWatch(t *testing.T) {
-	runSubtests(t, testcluster.Config{}, map[string]func(*testing.T, *fixture){
+	runSubtests(t, testcluster.Config{StorageCount: 3}, map[string]func(*testing.T, *fixture){
 		"ChangesAsInDiff": func(t *testing.T, f *fixture) {
 			f.create("mkdir d; echo 1 >d/a; echo 1 >d.b")
 			next := f.startWatch(0, "")

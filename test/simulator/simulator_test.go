@@ -14,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/quillfern/snapws/test/integration"
 )
 
 var (
@@ -39,6 +41,7 @@ func TestRandomSchedules(t *testing.T) {
 }
 
 func TestDeadNodeSchedules(t *testing.T) {
+	integration.RequireTag(t)
 	runSchedules(t, (*Runner).RunDeadNodeSchedule,
 		"commits", "demotions", "reinstatements", "partial polls", "wiped disks", "rolled-back disks", "one-way partitions", "membership changes")
 }
@@ -81,6 +84,7 @@ func runSchedules(t *testing.T, runSchedule func(*Runner, uint64, int) error, ex
 }
 
 func TestOtherClusterSizes(t *testing.T) {
+	integration.RequireTag(t)
 	for _, nodeCount := range []int{1, 2, 4, 9} {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
 			t.Parallel()

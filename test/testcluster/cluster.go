@@ -51,7 +51,7 @@ const (
 type Config struct {
 	// BackupLocation and BackupName select a backup to start from.
 	BackupLocation, BackupName string
-	// The defaults are 3 storage nodes and 2 executors.
+	// The defaults are 2 executors and 3 storage nodes, or 1 storage node if the nodes are goroutines.
 	StorageCount, ExecutorCount, GatewayCount int
 	// CellCount defaults to 1. Each cell has StorageCount nodes.
 	CellCount int
@@ -126,7 +126,7 @@ func resolveConfig(t testing.TB, config Config) Config {
 		RequireIntegration(t)
 	}
 	if runNode != nil {
-		config.Backend = Copy
+		config.Backend, config.StorageCount = Copy, cmp.Or(config.StorageCount, 1)
 	} else if config.Binary == "" {
 		config.Binary = GetBinary(t)
 	}

@@ -27,9 +27,6 @@ var shared struct {
 func GetShared(t testing.TB, backend string) *Cluster {
 	t.Helper()
 	config := resolveConfig(t, Config{Backend: backend})
-	if !IsIntegration {
-		config.StorageCount = 1
-	}
 	shared.mutex.Lock()
 	defer shared.mutex.Unlock()
 	require.NotNil(t, shared.owner, "GetShared needs a TestMain that calls scenario.RunTests or RunInMountNamespace")

@@ -12,6 +12,7 @@ import (
 const createCacheDirectory = "mkdir -p target/d; touch target/CACHEDIR.TAG; "
 
 func TestFileMovedIntoACacheDirectoryIsSaved(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	const replaceAndMove = "sed -i 1d r; mv r target/d/r"
 	commit := func(w *workspace, r *run) *run { w.change("echo 1 > first"); r.commit(plain); return r }
 	rebase := func(w *workspace, r *run) *run {

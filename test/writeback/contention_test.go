@@ -165,6 +165,7 @@ func startContendingWriters(w *workspace) (stop func()) {
 }
 
 func TestStagedCommitAndRestoreSucceedUnderContention(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	w := newWorkspace(t, testcluster.GetShared(t, ""), "touch log")
 	r := w.mount(0, "mkdir d; seq -f d/%g 5000 | xargs touch; echo large >> log")

@@ -10,6 +10,7 @@ import (
 )
 
 func TestDeletedSourceDirectoryConflictsOnlyWithMovedOutputs(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})
 	const move, rebuild = "mv r p/build/moved; echo edit >> p/build/moved", "echo 2 | tee p/build/output p/build/moved"

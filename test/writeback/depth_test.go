@@ -40,6 +40,7 @@ func TestLeaderRefusesOnlyExcessiveAncestors(t *testing.T) {
 }
 
 func TestCommitWithManyAncestorsIsSaved(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	const depth = 64
 	var directories, paths []string

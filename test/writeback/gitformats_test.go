@@ -24,6 +24,7 @@ func selectRecentGit(t *testing.T) string {
 }
 
 func TestGitFormats(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	requireTools(t, "git")
 	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for name, test := range map[string]func(*testing.T, *testcluster.Cluster){

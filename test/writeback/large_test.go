@@ -89,6 +89,7 @@ func TestOversizedContentIsRefusedBeforeItIsHashed(t *testing.T) {
 }
 
 func TestExportSpansWindows(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.GetShared(t, "")
 	w := newWorkspace(t, cluster, `head -c 40000001 /dev/urandom > random; truncate -s 9000000 zeros; cp random same; touch empty

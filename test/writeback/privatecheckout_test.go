@@ -43,6 +43,7 @@ func (w *workspace) inspectHead(script string) string {
 }
 
 func TestPrivateCheckoutSkipsOnlyWhatARefRestores(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	requireTools(t, "git")
 	t.Parallel()
 	cluster := testcluster.GetShared(t, testcluster.Copy)

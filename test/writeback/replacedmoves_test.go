@@ -29,6 +29,7 @@ func requireCoveredPaths(w *workspace, r *run, expected string) {
 }
 
 func TestOnlyMovedFilesAreSavedAtCoveredPaths(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	const replaceBoth = "sed -i '1i 1' q; sed -i 1d r; " // The new q is the most similar file for both.
 	const rotate = "echo x >> r; mv r old/r; seq 99 > r"
 	const rotateWithTime = "cp -p r t; echo x >> r; mv r old/r; mv t r"
@@ -103,6 +104,7 @@ func TestOnlyMovedFilesAreSavedAtCoveredPaths(t *testing.T) {
 }
 
 func TestManyReplacedFilesOfOneNameAreSaved(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, "for i in $(seq 70); do mkdir $i; seq -f \"$i %g\" 9 | tee $i/result > part.$i; done").setRules(moveRules)
 		r := w.mount(0, "sed -i 1d */result part.*; for i in $(seq 70); do mkdir -p old/$i; mv $i/result old/$i; rmdir $i; done; mv part.* old")

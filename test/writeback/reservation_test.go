@@ -51,6 +51,7 @@ func TestQueuedMergeDelaysNoOtherPath(t *testing.T) {
 }
 
 func TestRestoreEndsBesideStagedCommits(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	w := newWorkspace(t, testcluster.GetShared(t, ""), "mkdir d 0; seq -f d/%g 6000 | xargs touch; seq -f 0/%g 520 | xargs touch")
 	w.change("rm -r d")

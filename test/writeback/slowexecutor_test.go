@@ -62,6 +62,7 @@ func TestSlowMergeIsOvertakenAndNeedsNoFurtherAttempt(t *testing.T) {
 }
 
 func TestExecutorWithAHungDiskReleasesItsReservationsAndLeavesService(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})
 	w, faulty := newWorkspace(t, cluster, "touch log rerun"), cluster.Executors[0]

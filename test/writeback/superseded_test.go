@@ -41,6 +41,7 @@ func (w *workspace) resumeCommittedChange(script string, options client.MountOpt
 }
 
 func TestRenamedCheckpointedFileIsCommittedOnce(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		stashDuring := func(operation func(*run)) func(*run) {
 			return func(r *run) {

@@ -227,6 +227,7 @@ var buildTools = map[string]buildTool{
 
 // TestStaleOutputsAreRebuilt edits a source in one run, and a moment later builds the old one in another.
 func TestStaleOutputsAreRebuilt(t *testing.T) {
+	testcluster.RequireIntegration(t)
 	orders := map[string]func(editor, builder *run){
 		"editor first":  func(editor, builder *run) { editor.commit(plain); builder.commit(plain) },
 		"builder first": func(editor, builder *run) { builder.commit(plain); editor.commit(plain) },
