@@ -189,8 +189,11 @@ func (w *world) commit(options *pb.CommitRequest) (reply Reply) {
 	if reply.Err == nil {
 		reply = w.call(errUnknown, Call{Request: request})
 	}
+	isUnapplied := reply.Err != nil && apierror.From(reply.Err).Code.IsRetryable() && !apierror.HasCode(reply.Err, apierror.OutcomeUnknown)
 	if reply.NeedsAcknowledgement {
 		w.call(errUnknown, Acknowledge{request.GetAcknowledgementId()})
+	} else if isUnapplied && HasConditions(request) {
+		w.call(errUnknown, Cancel{request.GetAcknowledgementId()})
 	}
 	return reply
 }
