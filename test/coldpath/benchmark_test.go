@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package coldpath times runs on an empty executor, behind emulated links.
 package coldpath
 

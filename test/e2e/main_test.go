@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package e2e tests the main job from outside, on real processes and both snapshot backends.
 package e2e
 

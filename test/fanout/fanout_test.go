@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package fanout tests peer sharing and the cache's bounds on real processes.
 package fanout
 

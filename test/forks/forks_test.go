@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package forks tests on real processes that forks share rows, cache files and layers with their relatives.
 package forks
 

@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package isolation tests what a run, or another user of a node's machine, can reach.
 package isolation
 

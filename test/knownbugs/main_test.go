@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package knownbugs shows the open bugs of docs/known-issues.md, as expected failures.
 package knownbugs
 

@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package longrun tests runs that stay inside their mount: live rebases, and saves of files that are being written.
 package longrun
 

@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package membership tests that the operator's membership procedures finish.
 package membership
 

@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package ondemand tests incomplete mounts on real processes.
 package ondemand
 

@@ -1,3 +1,5 @@
+//go:build integration
+
 package peers_test
 
 import (

@@ -1,7 +1,9 @@
+//go:build integration
+
 // Package peers_test times snapws beside git, rsync, Subversion and etcd, in one run on the same
 // cores, and checks every result. snapws has its defaults: five storage nodes, fsync, TLS and verification.
 //
-//	go test ./test/peers -run '^$' -bench . -benchtime 1x -timeout 3h
+//	go test -tags integration ./test/peers -run '^$' -bench . -benchtime 1x -timeout 3h
 package peers_test
 
 import (

@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package purge tests usage, size limits and purges on real processes.
 package purge
 

@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package retention measures collection and a large state on real processes. Each test runs only with its flag.
 package retention
 

@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package script tests the command line's contract with testscript.
 //
 // The scripts in testdata/shared run against one cluster per backend, each with its own workspace $WS.

@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package soak plays the benchmark's traffic on many executor processes of one machine.
 //
 // Each executor has its own file system, and storage has its own share of the processors,

@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package upgrade runs the last release together with this checkout.
 package upgrade
 

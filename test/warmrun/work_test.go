@@ -1,3 +1,5 @@
+//go:build integration
+
 // Package warmrun bounds the work of runs whose workspace is cached, and tests an executor with many of them.
 package warmrun
 
