@@ -15,6 +15,7 @@ import (
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/test/integration"
 	"github.com/quillfern/snapws/test/releasebuild"
 )
 
@@ -28,6 +29,7 @@ type releaseMachine struct {
 }
 
 func startReleaseMachine(t testing.TB) *releaseMachine {
+	integration.RequireTag(t) // Building the release needs a full clone, and half a minute on two cores.
 	command := exec.Command(releasebuild.BuildProgram(t, format.IntermediateRelease, driverSource))
 	command.Stderr = os.Stderr
 	input, inputErr := command.StdinPipe()
