@@ -27,6 +27,8 @@ type loadEstimate struct {
 	mutex sync.Mutex
 	// readLatency is a moving average over range reads.
 	readLatency time.Duration
+	// extractLatency is a moving average over the successful attempts of extractChunks.
+	extractLatency time.Duration
 	// busyTime is when a node last refused an upload as busy.
 	busyTime time.Time
 }
@@ -54,6 +56,21 @@ func (l *loadEstimate) getReadHedgeDelay() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return min(minHedgeDelay+4*l.readLatency, maxHedgeDelay)
+}
+
+func (l *loadEstimate) recordExtractLatency(latency time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.extractLatency += (latency - l.extractLatency) / 4
+}
+
+// getExtractHedgeDelay exceeds extractHedgeDelay only while such reads are slow. A hedge reads k shards and closes
+// the loser's connection, so a fixed delay would multiply the load of nodes that are all overloaded.
+func (l *loadEstimate) getExtractHedgeDelay() time.Duration {
+	delay := min(l.getReadHedgeDelay(), extractHedgeDelay)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return max(delay, min(4*l.extractLatency, maxHedgeDelay))
 }
 
 func (c *Client) runHedged(ctx context.Context, request hedge.Request) ([]int, error) {

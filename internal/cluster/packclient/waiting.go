@@ -7,10 +7,12 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/hedge"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/pack"
@@ -30,8 +32,8 @@ const (
 	MaxExtractCount = 64
 
 	warmConnectionCount = 2
-	// maxExtractHedgeDelay is below the delay of bulk reads, which follows their much longer latency.
-	maxExtractHedgeDelay = 80 * time.Millisecond
+	// extractHedgeDelay is below the delay of bulk reads, which follows their much longer latency.
+	extractHedgeDelay = 80 * time.Millisecond
 )
 
 type waitingReadKey struct{}
@@ -121,16 +123,19 @@ func (b *readBatch) extractChunks(ctx context.Context, reader *packReader, chunk
 		candidates = append(candidates, nil)
 	}
 	results := make([][]chunk.Content, len(candidates))
+	var isBusy atomic.Bool
 	succeeded, err := b.client.runHedged(ctx, hedge.Request{
 		Candidates: candidates, RequiredCount: 1, HedgeBytes: length * reader.layout.DataShards,
-		GetDelay: func(time.Duration) time.Duration {
-			return min(b.client.load.getReadHedgeDelay(), maxExtractHedgeDelay)
-		},
+		GetDelay: func(time.Duration) time.Duration { return b.client.load.getExtractHedgeDelay() },
 		Attempt: func(ctx context.Context, index int) (err error) {
 			var data []byte
 			var isExtracted bool
+			startTime := time.Now()
 			if member := candidates[index]; member != nil {
 				data, isExtracted, err = b.client.getFrameParts(ctx, member, getShardURL(member, pack.ShardID{Layout: reader.layout.ID, Index: shardIndex})+query)
+				isBusy.Store(apierror.HasCode(err, apierror.Busy))
+			} else if isBusy.Load() {
+				return apierror.New(apierror.Busy, "reconstruction would add load")
 			} else {
 				data = make([]byte, length)
 				err = reader.readStripe(ctx, others, offset, length, map[uint32][]byte{shardIndex: data})
@@ -139,6 +144,7 @@ func (b *readBatch) extractChunks(ctx context.Context, reader *packReader, chunk
 				data, err = chunk.Decode(nil, data)
 			}
 			if err == nil {
+				b.client.load.recordExtractLatency(time.Since(startTime))
 				results[index], err = b.cutChunks(data, isExtracted, chunks)
 			}
 			return err
