@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"net/http"
 	"runtime"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/platform/requestbody"
@@ -23,6 +25,8 @@ const (
 	// Beyond that rate, a connection that has waited for maxBacklogWait is closed. Otherwise the wait would grow past
 	// every client's timeout, and all handshakes would be for clients that have left.
 	maxBacklogWait = time.Second
+	// Accepted connections leave a quarter of RLIMIT_NOFILE, up to maxReservedDescriptors, to files. A node that cannot open one of its log exits.
+	maxReservedDescriptors = 2048
 	// With over busyRequestCount requests in progress, connections wait for a slot to deliver what they have read.
 	busyRequestCount = 256
 	readSlotsPerCore = 2
@@ -34,6 +38,9 @@ const (
 type admissionListener struct {
 	net.Listener
 	limiter *rate.Limiter
+	// A connection whose descriptor is firstReservedDescriptor or higher is closed. The kernel assigns the lowest free number, so all below it are in use.
+	firstReservedDescriptor uint64
+	descriptorWarning       rate.Sometimes
 	// requestCount is the number of requests in progress.
 	requestCount atomic.Int64
 	readSlots    chan struct{}
@@ -42,9 +49,13 @@ type admissionListener struct {
 
 func newAdmissionListener(ctx context.Context, listener net.Listener) *admissionListener {
 	coreCount := runtime.GOMAXPROCS(0)
+	descriptorLimit := unix.Rlimit{Cur: unix.RLIM_INFINITY}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit) // It fails only for an invalid argument.
 	return &admissionListener{
 		Listener: listener, limiter: rate.NewLimiter(rate.Limit(acceptRatePerCore*coreCount), acceptBurst),
 		readSlots: make(chan struct{}, readSlotsPerCore*coreCount), streams: newStreamGroup(ctx),
+		firstReservedDescriptor: descriptorLimit.Cur - min(descriptorLimit.Cur/4, maxReservedDescriptors),
+		descriptorWarning:       rate.Sometimes{Interval: time.Minute},
 	}
 }
 
@@ -54,7 +65,11 @@ func (l *admissionListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if l.limiter.Tokens() >= 1 || getIdleTime(connection) < maxBacklogWait {
+		if getDescriptor(connection) >= l.firstReservedDescriptor {
+			l.descriptorWarning.Do(func() {
+				slog.Warn("refusing connections at the limit of open files: raise RLIMIT_NOFILE", "open_files", l.firstReservedDescriptor)
+			})
+		} else if l.limiter.Tokens() >= 1 || getIdleTime(connection) < maxBacklogWait {
 			time.Sleep(l.limiter.Reserve().Delay())
 			return &admittedConnection{Conn: connection, listener: l}, nil
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/cluster/identity"
@@ -72,5 +73,29 @@ func TestListenerBeyondItsRateClosesConnectionsThatHaveWaited(t *testing.T) {
 	require.Equal(t, first.LocalAddr().String(), accepted.RemoteAddr().String())
 	go func() { _, _ = admission.Accept() }() // It ends with the listener.
 	_, err = second.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestListenerClosesConnectionsWithReservedDescriptors(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	var limit unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+	admission := newAdmissionListener(t.Context(), listener)
+	require.Less(t, admission.firstReservedDescriptor, limit.Cur)
+
+	admission.firstReservedDescriptor = 1
+	go func() {
+		if accepted, err := admission.Accept(); err == nil { // It ends with the listener.
+			_, _ = accepted.Write([]byte("accepted"))
+			_ = accepted.Close()
+		}
+	}()
+	connection, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = connection.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 }

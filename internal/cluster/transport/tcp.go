@@ -41,6 +41,15 @@ func getIdleTime(connection net.Conn) time.Duration {
 	return time.Duration(getTCPInfo(socket).Last_data_recv) * time.Millisecond
 }
 
+// getDescriptor returns the number of connection's file descriptor, or 0 if it is no TCP connection.
+func getDescriptor(connection net.Conn) (number uint64) {
+	if tcpConnection, ok := connection.(*net.TCPConn); ok {
+		socket, _ := tcpConnection.SyscallConn() // It fails only for a nil connection.
+		_ = socket.Control(func(descriptor uintptr) { number = uint64(descriptor) })
+	}
+	return number
+}
+
 // getTCPInfo returns zeros for a closed socket.
 func getTCPInfo(socket syscall.RawConn) (result unix.TCPInfo) {
 	_ = socket.Control(func(descriptor uintptr) {
