@@ -214,21 +214,3 @@ func TestClusterStatusNeedsNoQuorum(t *testing.T) {
 	require.Equal(t, "ready", status.GetNodes()[0].GetState())
 	require.Equal(t, "unreachable", status.GetNodes()[1].GetState())
 }
-
-func TestMountReadsItsCachedGenerationAgainUntilItMayBeProposed(t *testing.T) {
-	var cluster *fakeCluster
-	cluster = startFakeCluster(t, func(context.Context) (*pb.Result, error) {
-		switch cluster.proposalCount.Load() {
-		case 1:
-			return nil, apierror.New(apierror.Busy, "the leader is overloaded")
-		case 2:
-			return nil, apierror.New(apierror.OutcomeUnknown, "the leader changed")
-		}
-		return &pb.Result{}, nil
-	})
-	request := &pb.ProposeRequest{Command: &pb.Command{Operation: &pb.Command_OpenMount{OpenMount: &pb.OpenMount{Workspace: "a"}}}}
-	_, err := cluster.client.ProposeMount(t.Context(), request, func() uint64 { return uint64(cluster.proposalCount.Load()) + 1 })
-	require.NoError(t, err)
-	require.EqualValues(t, 3, cluster.proposalCount.Load())
-	require.EqualValues(t, 2, request.GetCachedGeneration())
-}

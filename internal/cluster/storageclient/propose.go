@@ -35,12 +35,6 @@ func (c *Client) NewCommand() *pb.Command {
 // OutcomeUnknown if an attempt of this call may have been proposed; any other code
 // means that this call proposed nothing.
 func (c *Client) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.ProposeResponse, error) {
-	return c.ProposeMount(ctx, request, nil)
-}
-
-// ProposeMount is Propose, and sets request.CachedGeneration from getCachedGeneration before each attempt, until one may have been proposed.
-// A value from before the throttle would make the difference grow with the backlog, and the backlog with it (journal/overload.md).
-func (c *Client) ProposeMount(ctx context.Context, request *pb.ProposeRequest, getCachedGeneration func() uint64) (*pb.ProposeResponse, error) {
 	mayBeProposed, isPipelined, timeout := false, false, firstProposeTimeout
 	attempt := func(ctx context.Context, api pbconnect.StorageServiceClient) (_ *pb.ProposeResponse, attemptErr error) {
 		if open := request.GetCommand().GetOpenMount(); open != nil {
@@ -49,9 +43,6 @@ func (c *Client) ProposeMount(ctx context.Context, request *pb.ProposeRequest, g
 				return nil, err
 			}
 			defer func() { finish(attemptErr) }()
-		}
-		if getCachedGeneration != nil && !mayBeProposed {
-			request.CachedGeneration = getCachedGeneration()
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()

@@ -32,10 +32,8 @@ func (s *Service) OpenPin(ctx context.Context, open *pb.OpenMount) (*Pin, error)
 	}
 	progress.From(ctx).Enter(progress.PhasePin)
 	proposal := &pb.ProposeRequest{}
-	var getCachedGeneration func() uint64
 	if workspaceID, ok := s.workspaceIDs.Get(open.GetWorkspace()); ok {
-		proposal.CachedWorkspaceId = workspaceID.Bytes()
-		getCachedGeneration = func() uint64 { return uint64(s.manifests.GetCachedGeneration(workspaceID)) }
+		proposal.CachedWorkspaceId, proposal.CachedGeneration = workspaceID.Bytes(), uint64(s.manifests.GetCachedGeneration(workspaceID))
 	}
 	for {
 		mountID := id.NewMount(open.GetPublicMountId())
@@ -43,7 +41,7 @@ func (s *Service) OpenPin(ctx context.Context, open *pb.OpenMount) (*Pin, error)
 		proposal.Command = s.storage.NewCommand()
 		proposal.Command.Operation = &pb.Command_OpenMount{OpenMount: open}
 		s.session.Hold(mountID)
-		response, err := s.storage.ProposeMount(ctx, proposal, getCachedGeneration)
+		response, err := s.storage.Propose(ctx, proposal)
 		p := &Pin{MountID: mountID, Result: response.GetResult(), Cell: s}
 		if err == nil {
 			p.Request, err = NewFetchRequest(p.Result.GetWorkspace(), p.Result.GetGeneration().GetGeneration(),

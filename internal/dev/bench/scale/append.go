@@ -41,7 +41,7 @@ func (b *benchmark) playAppenders(ctx context.Context, m *measurement) error {
 	runs, generations := make([]*run, b.AppenderCount), make([]uint64, b.AppenderCount)
 	if err := runParallel(ctx, len(runs), 256, func(ctx context.Context, index int) error {
 		runs[index] = &run{executor: b.executors[index%b.ExecutorCount], workspaceID: workspaceID}
-		_, err := runs[index].openMount(ctx, name, func() uint64 { return 1 })
+		_, err := runs[index].openMount(ctx, name, 1)
 		return err
 	}); err != nil {
 		return err

@@ -132,7 +132,7 @@ func (e *executor) pollPurges(ctx context.Context) {
 }
 
 // propose sets the request ID of request.Command, and holds it until the result has arrived.
-func (e *executor) propose(ctx context.Context, request *pb.ProposeRequest, getCachedGeneration func() uint64) (*pb.ProposeResponse, error) {
+func (e *executor) propose(ctx context.Context, request *pb.ProposeRequest) (*pb.ProposeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for {
@@ -140,7 +140,7 @@ func (e *executor) propose(ctx context.Context, request *pb.ProposeRequest, getC
 		request.Command.RequestId, request.Command.IssuedClock = fresh.GetRequestId(), fresh.GetIssuedClock()
 		requestID := id.Request(fresh.GetRequestId())
 		e.session.Hold(requestID)
-		response, err := e.storage.ProposeMount(ctx, request, getCachedGeneration)
+		response, err := e.storage.Propose(ctx, request)
 		e.session.Release(requestID)
 		if !apierror.HasCode(err, apierror.RequestExpired) {
 			return response, err
@@ -149,7 +149,7 @@ func (e *executor) propose(ctx context.Context, request *pb.ProposeRequest, getC
 }
 
 func (e *executor) submit(ctx context.Context, command *pb.Command) (*pb.Result, error) {
-	response, err := e.propose(ctx, &pb.ProposeRequest{Command: command}, nil)
+	response, err := e.propose(ctx, &pb.ProposeRequest{Command: command})
 	return response.GetResult(), err
 }
 

@@ -52,13 +52,13 @@ func (b *benchmark) planRun(random *rand.Rand) *run {
 }
 
 // openMount pins the head of the workspace name. The caller closes r.mountID unless it fails.
-func (r *run) openMount(ctx context.Context, name string, getCachedGeneration func() uint64) (*pb.ProposeResponse, error) {
+func (r *run) openMount(ctx context.Context, name string, cachedGeneration uint64) (*pb.ProposeResponse, error) {
 	r.mountID = id.New[id.Mount]()
 	r.executor.session.Hold(r.mountID)
 	response, err := r.executor.propose(ctx, &pb.ProposeRequest{
 		Command:           &pb.Command{Operation: &pb.Command_OpenMount{OpenMount: &pb.OpenMount{MountId: r.mountID.Bytes(), Workspace: name}}},
-		CachedWorkspaceId: r.workspaceID.Bytes(),
-	}, getCachedGeneration)
+		CachedWorkspaceId: r.workspaceID.Bytes(), CachedGeneration: cachedGeneration,
+	})
 	if err != nil {
 		r.close()
 		return nil, fmt.Errorf("mount %s: %w", name, err)
@@ -72,13 +72,10 @@ func (r *run) close() { r.executor.session.CloseMount(r.mountID) }
 // startRun mounts the run's workspace, and reads the difference from the executor's cached generation. Each executor starts with the first one.
 func (b *benchmark) startRun(ctx context.Context, r *run) (differenceRowCount int, _ error) {
 	model, name := &b.workspaces[r.workspaceIndex], b.getWorkspaceName(r.workspaceIndex)
-	var cachedGeneration uint64
+	cachedGeneration := cmp.Or(r.executor.getCachedGeneration(r.workspaceIndex), model.firstGeneration)
 	acknowledgedGeneration := model.getAcknowledgedGeneration()
 	r.workspaceID = b.getWorkspaceID(r.workspaceIndex)
-	response, err := r.openMount(ctx, name, func() uint64 {
-		cachedGeneration = cmp.Or(r.executor.getCachedGeneration(r.workspaceIndex), model.firstGeneration)
-		return cachedGeneration
-	})
+	response, err := r.openMount(ctx, name, cachedGeneration)
 	if err != nil {
 		return 0, err
 	}
