@@ -108,7 +108,7 @@ The delay of such a hedge is now at least four times the recent latency of misse
 **This shows no clean gain.** No run was unsaved in any of them, so the full collapse did not repeat without the fix either. The best trial is one without it, directly after a restart that emptied the trackers' read hints,
 and each later one is worse as the hints return. Before that restart the fix halved the median, against one trial. It stays because its test shows the amplification: ten slow misses made 50 requests, and now make ten. A burst can still cause elections.
 
-Both builds were 93ac8fc with the two commits up to d242aca, and with the two changes that [showed no gain](#tried-without-a-gain).
+Both builds were 93ac8fc with the two changes for bursts that d242aca records, and with the two changes that [showed no gain](#tried-without-a-gain).
 
 ### Out of file descriptors
 
@@ -129,7 +129,7 @@ A quarter of the executors ran each build at the same time, at 22 runs a second.
 | background downloads pause while a mount builds its layers | 1.40 / 3.5 | Mounts during which the machine received over 40 MB took 1.3 s and more, and the others with under 5 MB 0.23 s. |
 | both | 1.39 / 3.2 | |
 
-The second guess was wrong: those bytes were hinted chunks, which no pause holds back.
+The second guess was wrong. Those bytes were probably hinted chunks, which no pause holds back: without hints the median mount takes half as long.
 
 ## What stands in the way of twice the limit
 
@@ -138,7 +138,7 @@ The second guess was wrong: those bytes were hinted chunks, which no pause holds
 | Read hints from random reads. Two runs that miss one chunk by chance make every later cold mount fetch it at once, up to 2,048 chunks. | Half of the executors ran with `--no-read-hints`, in one trial. Their cold mounts took 267 / 725 ms (p50 / p90) against 550 / 1,419, and their light runs 0.96 / 1.9 s against 1.34 / 2.6. | Hint a chunk by the share of runs that read it. Not built. |
 | A cold mount's work grows with the number of files. | With almost no download beside it, it takes 234 ms against a limit of 7: 152 for the layers, 62 for the manifest and 33 for the plan. | Layers that are built on demand, or once for all executors. |
 | A miss takes over three round trips' time. | A cold light run takes 7.0 ms for each file, against 2.07. | Fewer wake-ups between the loop device, the device server and the executor. |
-| Cold runs download what they never read. | The first column's runs read 209 GB, and the executors fetched about 1,200 GB. Receiving from peers and serving them take 33% and 30% of the executors' profile. Compressing chunks again for each peer is 19%. | Placement by cache, which the second column shows to be 14 times faster at the median, or no background download. |
+| Cold runs download what they never read. | The first column's runs read 209 GB, and the executors fetched about 1,150 GB. Receiving from peers and serving them take 33% and 30% of the executors' profile. Compressing chunks again for each peer is 19%. | Placement by cache, which the second column shows to be 14 times faster at the median, or no background download. |
 | A full read is bound by one core, and sets every p99. | A cold one runs at 76 MB/s against 680, with no idle time. A cached one runs at 282 MB/s against 940 in a plain directory, and [needs new pages](cold-reads.md). | Fewer copies, or more cores. At 340 MB/s of new pages, one cached copy alone takes twice the limit on these machines. |
 | A warm run's fixed costs. | Its mount, commit and unmount take 21, 15 and 4 ms, against 4, 4 and 0. The pin alone takes 13 ms on average. Polling `cachestat` is 61% of the warm executors' profile, though only 1.4% of a core. | [warm-path.md](warm-path.md) has the steps. |
 | Nothing admits a burst's misses. | The executors wait for 63% of the time while the storage nodes' network is saturated, and Raft shares that network. | Misses from peers first, and a bound on connections for each executor. |
