@@ -90,7 +90,7 @@ User-space network tunnels took half a core of each leader, and the hosts 3 to 1
 - **Cells add up.** None was faster alone, and the first row's 8,009 are 3.9 times the fastest cell alone. That comparison flatters, because the aborted trials had left history and pins: within the first row the factor is 3.2, since the machines differ.
 - **5,000 a second for ten minutes is missed.** With the nearly idle and the real executors, the last row has 4,979. The time allowed no more than six minutes.
   No call of the simulated executors failed in it, and no answer was wrong. The real ones saved all 8,369 runs, with a p99 overhead of 227 to 409 ms.
-- **I guessed the open loop's rates from trials of 12 s,** at about two thirds of each. A cell sustains only 53 to 69% of that short trial's rate at full size, so the guess left no slack. [overload.md](overload.md) has what followed.
+- **I guessed the open loop's rates from trials of 12 s,** at about two thirds of each. A cell sustains only 53 to 69% of that short trial's rate at full size, so the guess left no slack. [overload.md](overload.md#busy-workspaces) has what followed.
   During those overloads the real executors had a p99 of up to 55 s, and still saved every run.
 - **The simulated executors flatter too.** Each has a session in one cell, where a real one has it in all four. So a cell had 2,500 sessions, and not 10,000.
 - **Against the release,** a fifth cell first ran 53cc2b5 and was then upgraded in place: 705, 632 and 712 runs a second, and then 953, 1,145 and 586. In the slowest trial the leader used only 1.6 cores, and I did not find out why.

@@ -63,6 +63,33 @@ Reruns make it worse. The busiest workspace gets 12% of all runs and has few fil
 
 With 54 executors on a machine, a backlog of thousands of mounts also made that machine unresponsive for minutes, which spoiled three early runs.
 
+## Busy workspaces
+
+The traces above lasted 30 s. In longer ones [on separate machines](cells.md#on-separate-machines), `bench scale steady` offered each cell about the rate that it can sustain. Within minutes each fell behind, and none recovered before I ended the trial.
+One leader, offered 1,400 runs and 980 commits a second, over 8 s:
+
+| | |
+| --- | --- |
+| commits a second | 240 |
+| mounts answered a second, repeats included | 1,250 |
+| bytes sent for each | 336 kB. A mount that does not wait has 20 rows, with 1 kB of content each. |
+| share of the profile in `readCatchUp`; in apply | 32%; 8% |
+
+The busiest workspace gets 7% of the runs. A mount names its executor's cached generation when it arrives, and then waits in the executor's throttle. So its difference grows with the wait, up to 4,096 rows and 1 MB of content, and slower replies lengthen the wait.
+A reply that misses its 3 s is computed and sent again. The load machine was 90% busy with those replies, which 1,000 real executors would not be, so I cannot say how much of the fall is its own.
+
+Commit cd0481a reads the cached generation after the wait, and the next commit removes it. One storage node, base and change alternating, three trials each:
+
+| | before | with it |
+| --- | --- | --- |
+| idle machine, one core, 1.3 times its rate: runs a second | 535, 431, and one that timed out | 533, 422, 379 |
+| busy machine, 1,200 offered: kB a mount, two windows a trial | 171, 244, 189, 160, 94, 58 | 60, 111, 62, 77, 70, 65 |
+| the same: commits a second | 321, 397, 342, 194, 157, 86 | 417, 433, 403, 190, 284, 220 |
+
+On one core, commits waited as long as mounts, with a p99 of 15 to 50 s. So that backlog was ahead of admission, where the change cannot help, and where commits have no priority.
+On the busy machine the replies shrank, but commits still fell against mounts. That is no cure, and the timings there are noise, so I removed it.
+Left to try: that change together with one outstanding difference for each executor and workspace, and no difference in the reply to a repeat.
+
 ## A slow network
 
 With 40 ms of delay in the fault suite's proxies, the p99 of a run was 22 to 30 s at 111 runs a second. The guess was that appenders had left their chain for exclusive reservations, or lost them to revocations.

@@ -58,6 +58,11 @@ On the busy machine 6,000 idle executors took 0.28 cores of the leader and 0.13 
 With 2,550 executors on nodes of one core, the leader answered almost nothing after 25 s. A node beyond its rate now closes a connection that has waited for a second. The same herd then connected within 40 s, without an election.
 Each executor still opens 2.4 connections to the leader before its stream exists.
 
+At full size, on an idle 32-core machine, ten processes started 1,000 executors each at once. No trial had an election, but the first of three did not finish within my limit of 85 s, and the others barely did.
+The leader then used **0.80 to 0.94 cores**, against a target of 0.5, and a follower 0.41 to 0.45. The 0.28 above would extrapolate to 0.47, but 1,500 executors on four busy cores took 0.13, which agrees with the full size.
+That profile is flat: a fifth each in system calls and in the scheduler, for 0.4 messages a second from each executor. Only fewer messages would help, and the 16 s within which a stopped executor leaves `locate` bound their interval.
+Even without the leader's own tracker calls, about 0.5 cores would remain.
+
 ## Pins that renewals release
 
 A third of the log's entries close a mount. Leaving that to the next renewal was tried by removing the call, with a renewal every 15 s:

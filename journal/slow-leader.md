@@ -26,7 +26,7 @@ Both were seen with real CPU quotas and a `tbf` queue, on 32 cores with a load a
 
 ## Measurements
 
-Three runs of `BenchmarkSlowAndDeadNodes` at 111 runs a second, on 11 of 32 cores beside other load. No call failed, and no voter was demoted. An idle machine has not been measured.
+Three runs of `BenchmarkSlowAndDeadNodes` at 111 runs a second, on 11 of 32 cores beside other load. No call failed, and no voter was demoted. [performance.md](../docs/performance.md) has later runs on cores of their own, and with latency alone on every link.
 
 | fault | handovers | time to the next leader, ms | longest interval without a commit, ms | p99 of a run, ms |
 | --- | --- | --- | --- | --- |
