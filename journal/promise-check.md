@@ -255,3 +255,81 @@ files that are open for writing, read timeouts, expired leases and workspaces ab
 
 At 8b30306 the unchanged harness found no violation: 40,399 calls under 23 power losses and 15 partitions on nine machines, and 36,334 calls under 42 faults on one.
 Its reviewer judged that waiting for a recovery (finding 2) accepts a violation of P2 and P5, since the directory is empty meanwhile. That case did not occur in the repeat, and is open.
+
+## Fifth check: default mounts, cells and the gateway
+
+A fifth model, which wrote none of the features, updated [the promises](promises.md), extended an earlier black-box harness, and read the code that is new since 53cc2b5. It wrote the six fixes below itself.
+The harness is not in this repository. One script runs it in about 10 minutes: 220 s of faults on one cell of five nodes, the same on three cells of three, and the planted violations.
+
+Each node has a network namespace, and each storage node an ext4 image. There are five executors, one with the copy backend, and two gateways behind HAProxy, which is both a TCP and an HTTP proxy.
+The retention is 20 s and the lease 8 s. Sixteen clients use four workspaces of three tenants through the command line, and 18% of most calls have timeouts of 8 to 100 ms.
+Nine in ten mounts have no flag. The checker rebuilds every generation from the clients' own edits, and compares each result with that.
+
+| fault | forms |
+| --- | --- |
+| killed | storage nodes, up to all; a whole cell; executors; one or both gateways, also after storage has their requests; a device server or its standby |
+| paused | storage nodes, executors, one gateway |
+| slowed | processors, disks, links |
+| cut off | a zone, a minority, random links, one direction, lost replies, 12% of all packets |
+| restarted | after a power loss of up to all storage nodes; with empty or older disks, also those of a bare majority's followers; an executor with another disk |
+| beside those | the replacement of a storage node; a backup and its restore, with one cell; several faults at once |
+
+| promise | check |
+| --- | --- |
+| P1, P2, P5, O2, O5, O11, W1 | Each mount, resumed checkpoint, `export` and `cat` equals its rebuilt generation, and is no older than an earlier result. No read fails. A mount that exits 75 leaves nothing. |
+| P3, X1 to X10, W3, W9, W10 | No commit, `commit-files` or merge of a proposal or a fork overwrites a later change or ignores a precondition. Each conflict names a real change. |
+| P4, W6 | Each generation has one request. All readers of `log` agree, and `watch` through the proxy gives each generation once, in order, with its changes. |
+| C2, C3, C13, T21, T24, W4 | A call that exited 1, 3 or 75 never appears in `log`. The repeats of one request, through either gateway, make at most one generation, and return it. |
+| X41 | No run with tracked reads is saved after a file that it read has changed. |
+| CE2 to CE4, T18 | With a cell down, a restarted executor and gateway serve the others, and exit 75 for it. Listings are whole, and within the token's prefix. Forks into other cells are exact. |
+| H1 to H4, N14, B1, R23 | No retained generation is refused, `verify` is clean, and a restored backup is exact. No call is `internal`, and no node exits by itself. |
+
+### Results
+
+The runs had 6 cores of a 32-core virtual machine, whose load average from other work was up to 450.
+
+| commit | cells | seed | faults | calls (through a gateway) | generations | mounts (incomplete) | gateway stops | gateway commits repeated after 76 (already applied) | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 62d0086 | 1 | 101 | 22 | 4,982 (1,724) | 573 | 414 (38) | 11 | 47 (8) | 0 |
+| 62d0086 | 3 | 101 | 20 | 3,831 (1,228) | 379 | 291 (34) | 13 | 32 (6) | 0 |
+| 4842020 | 1 | 202 | 24 | 14,562 (7,951) | 1,221 | 870 (85) | 17 | 88 (10) | 0 |
+| 4842020 | 3 | 202 | 26 | 6,574 (2,086) | 847 | 632 (50) | 15 | 52 (10) | 0 |
+| 537b0b3 | 1 | 303 | 20 | 6,778 (2,131) | 838 | 598 (43) | 7 | 62 (8) | 0 |
+| 537b0b3 | 3 | 303 | 21 | 7,101 (2,410) | 800 | 549 (48) | 15 | 65 (10) | 0 |
+
+The checker reports each of 25 violations that are planted in a record, among them a stale mount, a lost file, an overwrite, a gateway's request that is applied twice, a gap in a `watch` and a listing without one cell.
+At first one plant was not reported, because the commit that it changed had no other commit before it. It now chooses one that has. No build with a deliberate bug was run.
+
+The last column is the verdict of the corrected checker. It first reported three things that the manual states, and now accepts exactly those:
+
+- `rebase --ours .` conflicts on a file that may have moved (X39).
+- A fork's later merge ignores a change that others undid (E70).
+- A clean-up outlasts `--timeout` (E74). The limit for `commit`, `mount` and `run` went from 5 to 7 s, and four calls in the runs above were between the two.
+
+The first run at 4842020 waited for one read: the harness had replaced an executor's disk, and left its device server running. That server was killed by hand, and the harness now does so.
+From the fourth row on, executors have `--sparse-pool`, fewer commits have large files, and device servers are killed.
+
+Not covered: separate machines, full disks, clock steps, a reboot of an executor, upgrades, the restore of one of several cells, purges, the Python and TypeScript clients, and workspaces above about 15 MB.
+
+### Findings
+
+The runs under faults found nothing. These came from reading the code or from random scripts, and each was shown on the real programs.
+
+| finding | state |
+| --- | --- |
+| [A replayed merge deleted a proposal that was never merged.](bugs/replayed-empty-merge-deleted-a-proposal.md) | fixed |
+| [A stale read was saved after its file's move was committed.](bugs/committed-move-hid-a-stale-read.md) | fixed |
+| [`commit-files` merged a directory that it replaced.](bugs/commit-files-merged-a-replaced-directory.md) | fixed |
+| [The repeat of an applied merge was `not_found` once its fork was gone.](bugs/repeated-merge-missed-its-deleted-fork.md) | fixed |
+| [A token stored content beyond its quota and its upload limit](bugs/uploads-exceeded-the-token-limit.md), through merges, and through commits that overwrite their own writes. | both fixed |
+| [Tags count in no quota.](bugs/tags-count-in-no-quota.md) | open |
+
+No call left its token's prefix or rights. The attempts used other tenants' checkpoint and workspace IDs, in the same cell and in another, a neighboring prefix, `..`, the cursors of listings,
+each right alone, an operator's forks and renames across prefixes, and purges on both sides of those. Content that only a fork keeps, through 24 purged ancestors, still counts in the quota.
+
+| random scripts, without faults | cases | result |
+| --- | --- | --- |
+| One edit is saved by a mount, `commit-files`, a proposal, a resumed checkpoint and a fork, beside another commit. | 450 | Proposals and checkpoints equal the mount. The other 51 differences involve a regenerable file that `commit-files` names, or a deleted directory or possible move in a fork, as the manual says. |
+| Nine commits and rebases of a mount, against a mount that resumes a checkpoint at each step, or against a fork's merges. | 640, of which 240 collect at each step | Two forks differ, both as in E70. |
+| Reads, links, moves, commits, rebases and checkpoints of a mount with tracked reads. | 360; 1,600 after the fix | 6 stale reads were saved before the fix. After it, all 2,074 commits with a stale read were refused. |
+| Git commands, commits, rebases and checkpoints under `--profile agent`. | 600 | After 1,949 commits and merges, no line was lost, and `git fsck --full` passed. |
