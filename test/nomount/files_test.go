@@ -172,6 +172,7 @@ func testPut(t *testing.T, f *fixture) {
 }
 
 func testPutFollowsPathRules(t *testing.T, f *fixture) {
+	requireSQLite(t)
 	f.create(`mkdir index; touch index/a index/b; echo 1 >log.txt; printf 'out: in\n\tcp in out\n' >Makefile
 		sqlite3 data.db 'create table t(x)'; git init -q repository; cd repository; touch f; git add f`)
 	_, err := f.writer.SetRules(t.Context(), f.workspace, client.PathRules{
@@ -193,6 +194,7 @@ func testPutFollowsPathRules(t *testing.T, f *fixture) {
 }
 
 func testUnchangedPutChecksItsGroup(t *testing.T, f *fixture) {
+	requireSQLite(t)
 	f.create(`mkdir -p {changed,added,reverted,stable}/index deleted
 		touch {changed,added,reverted,stable}/index/{a,b} {changed,stable}/{a,b}.shard deleted/a plain
 		sqlite3 data.db 'create table t(x)'; git init -q repository; : >repository/.git/description`)

@@ -3,6 +3,7 @@ package nomount
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/integration"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -24,6 +26,12 @@ type fixture struct {
 
 func newFixture(t *testing.T, cluster *testcluster.Cluster) *fixture {
 	return &fixture{cluster, t, strings.ReplaceAll(t.Name(), "/", "-"), cluster.Executors[0].Client, cluster.Executors[1].Client}
+}
+
+func requireSQLite(t *testing.T) {
+	if _, err := exec.LookPath("sqlite3"); err != nil {
+		integration.SkipUnlessRequired(t, "this test needs sqlite3")
+	}
 }
 
 // runSubtests runs parallel subtests on one cluster.

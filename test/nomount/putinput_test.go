@@ -40,6 +40,7 @@ func testPutOfCommandOutput(t *testing.T, f *fixture) {
 }
 
 func testPutBesideSavedLog(t *testing.T, f *fixture) {
+	requireSQLite(t)
 	f.create(`sqlite3 state 'PRAGMA journal_mode=WAL' '.dbconfig no_ckpt_on_close on' 'CREATE TABLE old (x)'; echo 1 | tee notes notes-journal`)
 	const replace = "sqlite3 new 'CREATE TABLE new (x)'; put state < new"
 	for _, script := range []string{replace, "put state --delete"} {

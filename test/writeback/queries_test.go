@@ -9,10 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/integration"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
 func TestReadersOfLevelDBDoNotConflict(t *testing.T) {
+	if err := exec.Command("/usr/bin/python3", "-c", "import plyvel").Run(); err != nil {
+		integration.SkipUnlessRequired(t, "this test needs /usr/bin/python3 with plyvel: "+err.Error())
+	}
 	useDatabase := func(statements string) string {
 		return `/usr/bin/python3 -c "import plyvel; db = plyvel.DB('db', create_if_missing=True); ` + statements + `; db.close()"`
 	}

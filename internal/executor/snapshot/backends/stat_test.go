@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/test/integration"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -159,7 +161,16 @@ func TestCaptureDoesNotFailANonBlockingOpen(t *testing.T) {
 	})
 }
 
+func requirePrograms(t *testing.T, names ...string) {
+	for _, name := range names {
+		if _, err := exec.LookPath(name); err != nil {
+			integration.SkipUnlessRequired(t, "this test needs "+name)
+		}
+	}
+}
+
 func TestNothingIsInheritedFromTheExecutorsDirectories(t *testing.T) {
+	requirePrograms(t, "setfacl", "getfacl")
 	forEachVariant(t, allVariants, func(f *fixture) {
 		base := f.createBase("mkdir d; echo 1 >d/old")
 		f.stop()
@@ -175,6 +186,7 @@ func TestNothingIsInheritedFromTheExecutorsDirectories(t *testing.T) {
 }
 
 func TestFlattenedPathsAreListed(t *testing.T) {
+	requirePrograms(t, "setfacl", "setfattr")
 	const script = `ln old link; echo 2 >new; ln new d/link; touch shared; setfattr -n user.a -v 1 tagged d; setfacl -m u:4321:r shared .`
 	const link, acl, extended = "hard link saved as a separate file", "saved without its ACL", "saved without its extended attributes"
 	var expected []snapshot.Skipped
