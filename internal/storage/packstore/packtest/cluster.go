@@ -48,8 +48,8 @@ type Cluster struct {
 	membership atomic.Pointer[pb.Membership]
 	clock      atomic.Int64
 	users      userGroup
-	// interceptorCount is the number of nodes that have an interceptor.
-	interceptorCount atomic.Int64
+	// delayingNodeCount is the number of nodes whose interceptor can delay a request.
+	delayingNodeCount atomic.Int64
 
 	mutex   sync.Mutex
 	machine *state.Machine
@@ -98,12 +98,12 @@ func (c *Cluster) NewClient(source packclient.Cluster, zone string) *packclient.
 	return packclient.New(c.NewHTTPClient(zone), source, zone)
 }
 
-// hedgeOnlyUnderFaults makes client hedge an upload only while a node has an interceptor.
+// hedgeOnlyUnderFaults makes client hedge an upload only while a node has an interceptor that can delay it.
 // Otherwise a busy machine would add a replica, whose cancelled request can create a file after the upload has returned.
 func (c *Cluster) hedgeOnlyUnderFaults(client *packclient.Client) *packclient.Client {
 	getDelay := client.GetUploadHedgeDelay
 	client.GetUploadHedgeDelay = func(firstLatency time.Duration) time.Duration {
-		if c.interceptorCount.Load() == 0 {
+		if c.delayingNodeCount.Load() == 0 {
 			return time.Hour
 		}
 		return getDelay(firstLatency)

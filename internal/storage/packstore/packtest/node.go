@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"reflect"
 	"strings"
 	"sync/atomic"
 
@@ -128,11 +129,18 @@ func (n *Node) Intercept(interceptor Interceptor) {
 	var replacement *Interceptor
 	if interceptor != nil {
 		replacement = &interceptor
-		n.interceptorCount.Add(1)
 	}
-	if n.interceptor.Swap(replacement) != nil {
-		n.interceptorCount.Add(-1)
+	if canDelay(replacement) {
+		n.delayingNodeCount.Add(1)
 	}
+	if canDelay(n.interceptor.Swap(replacement)) {
+		n.delayingNodeCount.Add(-1)
+	}
+}
+
+// canDelay is false for nil and for Drop, whose failure starts the next attempt without a hedge.
+func canDelay(interceptor *Interceptor) bool {
+	return interceptor != nil && reflect.ValueOf(*interceptor).Pointer() != reflect.ValueOf(Drop).Pointer()
 }
 
 // IsRangeRead reports whether request reads a shard.
