@@ -32,3 +32,27 @@ All figures are single runs on a 32-core Xeon VM that other jobs shared.
 - Goroutines alone were not enough. A parent of parallel subtests releases its slot, so over 20 tests stayed open until the package ended.
 - A fixture that skips at the first `Kill` cannot skip a subtest whose parent owns the cluster. Such a subtest calls `RequireIntegration` itself.
 - A node in the test's process has process ID 0 in its file, so a test that lowered its descriptor limit lowered its own.
+
+## Two cores in five minutes
+
+New tests had brought `go test ./...` back to 12 minutes on two cores of a heavily loaded machine, with 705 s of processor time as root and 772 s as another user.
+These figures are single runs on that machine, with `GOMAXPROCS=2`. They are processor time, except for linking, which is the sum of wall times.
+
+| change | measure | before | after |
+| --- | --- | --- | --- |
+| 16 packages in which every test skipped have a build constraint | linking 109 test executables | 185 s | 50 s less, by those packages' share |
+| one storage node in-process unless a test asks for more; 13 long tests need the tag | `test/writeback` | 261 s | 101, 112 and 113 s |
+| the same, with 2 tests | `test/nomount` | 42 s | 17 to 27 s |
+| 1 test that waits for a purge needs the tag | `test/cells` | 18 s | 11 s |
+| dead-node schedules and other cluster sizes need the tag | `test/simulator` | 57 s | about 28 s less, by the profile |
+| the 37 tests that compile release 53cc2b5 need the tag | `internal/storage/state` and `gc` | 30 s for the first build; `state` ran for 36 s | no build; 9 s |
+
+What remains:
+
+- The scan of `/proc` in an unmount was 21% of the profile of `test/writeback`. The test process has up to 1,300 descriptors, and each unmount reads them twice.
+  Without root there is no PID namespace, so it also visits every process of the machine: beside a CI run the package took 209 s.
+- Creating and clearing the record cache at each simulated boot was 31% of the simulator. A reused machine would no longer start as a process does, so it stays.
+- A test executable that imports Pebble links through the C linker, because Pebble's zstd uses cgo. A repository cannot set `CGO_ENABLED`.
+
+CI runs as root with every tool installed, so it had missed three defects of the README's command. `TestRandomMovesLoseNoFile` did not expect the gap
+that the rename record has without root. Six tests needed `setfacl`, `setfattr`, `sqlite3` or `plyvel`, and now skip without them. And the build of the release needed a full clone.
