@@ -263,7 +263,7 @@ The harness is not in this repository. One script runs it in about 10 minutes: 2
 
 Each node has a network namespace, and each storage node an ext4 image. There are five executors, one with the copy backend, and two gateways behind HAProxy, which is both a TCP and an HTTP proxy.
 The retention is 20 s and the lease 8 s. Sixteen clients use four workspaces of three tenants through the command line, and 18% of most calls have timeouts of 8 to 100 ms.
-Nine in ten mounts have no flag. The checker rebuilds every generation from the clients' own edits, and compares each result with that.
+Nine in ten mounts are in the default mode, and the others lazy. The checker rebuilds every generation from the clients' own edits, and compares each result with that.
 
 | fault | forms |
 | --- | --- |
@@ -298,7 +298,7 @@ The runs had 6 cores of a 32-core virtual machine, whose load average from other
 | 537b0b3 | 3 | 303 | 21 | 7,101 (2,410) | 800 | 549 (48) | 15 | 65 (10) | 0 |
 
 The checker reports each of 25 violations that are planted in a record, among them a stale mount, a lost file, an overwrite, a gateway's request that is applied twice, a gap in a `watch` and a listing without one cell.
-At first one plant was not reported, because the commit that it changed had no other commit before it. It now chooses one that has. No build with a deliberate bug was run.
+At first an ignored precondition was not reported. That plant took any commit with two attempts, which need not follow another session's commit, and now takes a session's first. No build with a deliberate bug was run.
 
 The last column is the verdict of the corrected checker. It first reported three things that the manual states, and now accepts exactly those:
 
@@ -306,7 +306,7 @@ The last column is the verdict of the corrected checker. It first reported three
 - A fork's later merge ignores a change that others undid (E70).
 - A clean-up outlasts `--timeout` (E74). The limit for `commit`, `mount` and `run` went from 5 to 7 s, and four calls in the runs above were between the two.
 
-The first run at 4842020 waited for one read: the harness had replaced an executor's disk, and left its device server running. That server was killed by hand, and the harness now does so.
+The first run at 4842020 waited for one read: the harness had replaced an executor's disk, and left its device server running. That server was killed from outside, and the harness now does so.
 From the fourth row on, executors have `--sparse-pool`, fewer commits have large files, and device servers are killed.
 
 Not covered: separate machines, full disks, clock steps, a reboot of an executor, upgrades, the restore of one of several cells, purges, the Python and TypeScript clients, and workspaces above about 15 MB.
