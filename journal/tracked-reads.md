@@ -35,7 +35,7 @@ Storage refuses to open a mount of a workspace with the rule for an executor tha
 
 The kernel drops an event whose file it cannot open, and reports that only for the first of a read. The listener asks for no more events than are queued, so a short read reveals a loss.
 
-**The target of 10% for ripgrep is not shown.** `BenchmarkTrackedSearch` searches 80,000 files. These are medians and ranges of three alternating runs on an idle 32-core VM, in ms:
+**The target of 10% for ripgrep is missed.** `BenchmarkTrackedSearch` searches 80,000 files. These are medians and ranges of three alternating runs on an idle 32-core VM, in ms:
 
 | threads | untracked | three events a file, by path | one event a file, by inode | `check` afterwards, by path; by inode |
 | --- | --- | --- | --- | --- |
@@ -44,8 +44,29 @@ The kernel drops an event whose file it cannot open, and reports that only for t
 | 12 | 242 (225 to 256) | 1,001 (921 to 1,441) | 516 (371 to 529) | 865; 540 |
 
 Even one thread paid 7.6 µs a file, far more than queueing costs. The group was in the Go runtime's poller, so each event could wake a thread. The listener now sleeps between batches with no waiter on the group.
-That has no figure from an idle machine yet. On a loaded one, `perf` then found 5% of ripgrep's samples in `fsnotify`, and one pair of runs differed by 21% in processor time.
-What remains is the listener's own work, about 6 µs to open and close each file, which a `check` right after a fast search waits for. File handles would avoid it, but need a mark on each directory.
+Over LARGE on an idle machine, that left 18% with one thread, 26% with 4 and 81% with 12, and `check` then waited for up to 640 ms.
+
+The listener needs about 8 µs to open, examine and close each event's file, so it fell behind a parallel search. The kernel compares each new event with a part of the queue under the group's lock, so a long queue probably slows the search too.
+A batch is now divided among up to 8 readers, and the listener does not sleep after one of 256 events. Each reader asks only for its share of the queued events, so a short read still reveals a loss.
+These variants alternated three times, on 80,000 files of 200 MB. The table has medians and ranges, in ms:
+
+| readers | search, 1 thread | 4 threads | 12 threads | `check` after 12 threads |
+| --- | --- | --- | --- | --- |
+| untracked | 1,349 (1,314 to 1,420) | 492 (433 to 544) | 236 (235 to 246) | 2 |
+| 1 | 1,440 (1,406 to 1,612) | 609 (582 to 634) | 392 (354 to 427) | 571 (496 to 586) |
+| 4 | 1,702 (1,559 to 1,818) | 543 (484 to 595) | 353 (343 to 421) | 209 (177 to 279) |
+| 8 | 1,446 (1,412 to 1,508) | 561 (536 to 602) | 495 (461 to 498) | 217 (208 to 234) |
+| 4, without the sleep | 1,548 (1,486 to 1,678) | 529 (527 to 543) | 357 (331 to 369) | 206 (196 to 253) |
+| **8, without the sleep** | 1,534 (1,493 to 1,553) | 531 (479 to 533) | 290 (289 to 303) | 182 (160 to 187) |
+
+So the overhead is 14%, 8% and 23%, and one thread gains nothing. Eight readers that sleep are worse than one: their bursts contend with the search.
+The variants read 64 events at a time. The product reads 32, to keep its bound of 256 descriptors, and was not timed again, nor over LARGE.
+
+What remains is the kernel's allocation and queueing of an event for each open, and a second open of each file in the listener. File handles would avoid the latter, but need a mark on each directory.
+`check` also takes about 2 µs a read to turn inodes into paths and match the globs. [performance.md](../docs/performance.md) has the times of `check`, proposals, merges and the profile through each client.
+
+While CI ran on the same machine, one `check` in about 900 refused a run for a file that it had not opened. Its log was lost, and it did not recur.
+A failed `fanotify_init` has that effect, because every match then counts as read. A user has 128 groups, and root was seen with up to 65 there, but that is a guess.
 
 The record is in memory. Storing each read would cost a write on the read path, and a restart has a gap anyway, because the group ends with the process.
 
