@@ -296,15 +296,20 @@ The runs had 6 cores of a 32-core virtual machine, whose load average from other
 | 4842020 | 3 | 202 | 26 | 6,574 (2,086) | 847 | 632 (50) | 15 | 52 (10) | 0 |
 | 537b0b3 | 1 | 303 | 20 | 6,778 (2,131) | 838 | 598 (43) | 7 | 62 (8) | 0 |
 | 537b0b3 | 3 | 303 | 21 | 7,101 (2,410) | 800 | 549 (48) | 15 | 65 (10) | 0 |
+| f32e8f2 | 1 | 404 | 23 | 7,891 (2,591) | 977 | 702 (48) | 13 | 75 (17) | 0 |
+| f32e8f2 | 3 | 404 | 24 | 6,144 (2,083) | 739 | 515 (42) | 13 | 55 (12) | 0 |
 
-The checker reports each of 25 violations that are planted in a record, among them a stale mount, a lost file, an overwrite, a gateway's request that is applied twice, a gap in a `watch` and a listing without one cell.
+The last two rows are the repeat after the last fix, with the harness of the two before them. It took 597 s. Each run takes the faults in a random order until its time ends, and so can miss a few kinds.
+The repeat killed no device server. The runs at 537b0b3, whose product code is the same, killed 24.
+
+In the three-cell records of the last three commits, the checker reports each of 25 planted violations, among them a stale mount, a lost file, an overwrite, a gateway's request that is applied twice, a gap in a `watch` and a listing without one cell.
 At first an ignored precondition was not reported. That plant took any commit with two attempts, which need not follow another session's commit, and now takes a session's first. No build with a deliberate bug was run.
 
 The last column is the verdict of the corrected checker. It first reported three things that the manual states, and now accepts exactly those:
 
 - `rebase --ours .` conflicts on a file that may have moved (X39).
 - A fork's later merge ignores a change that others undid (E70).
-- A clean-up outlasts `--timeout` (E74). The limit for `commit`, `mount` and `run` went from 5 to 7 s, and four calls in the runs above were between the two.
+- A clean-up outlasts `--timeout` (E74). The limit for `commit`, `mount` and `run` went from 5 to 7 s, and five calls in the runs above were between the two.
 
 The first run at 4842020 waited for one read: the harness had replaced an executor's disk, and left its device server running. That server was killed from outside, and the harness now does so.
 From the fourth row on, executors have `--sparse-pool`, fewer commits have large files, and device servers are killed.
