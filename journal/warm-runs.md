@@ -90,7 +90,7 @@ The overloads ran at 537b0b3, beside other measurements on other cores and the s
 
 `Shapes` ran with new sizes and seeds in the same way: 20 files, 6,000 files 300 levels deep, 30,000 in one directory, and a file of 700 MB. My timeout ended it during the last, so new files and generations were not compared.
 
-- **A plain rebase took 180 to 350 ms on every shape, against 23 to 93 ms in the release.** The cause is unknown. On Linux 7.3, on a loaded machine, 887e5cc took 47 to 68 ms, and the one slow rebase that was traced there waited for syncs.
+- **A plain rebase took 180 to 350 ms on every shape, against 23 to 93 ms in the release.** The cause is unknown. On Linux 7.3, on a loaded machine, it mostly took 47 to 84 ms, and the one slow rebase that was traced there waited for syncs.
 - Through the command line, the warm mount of the 30,000 files took 104, 304 and 370 ms against 20 to 24. The Go client's took 6 to 12, and this was not traced either.
 - The rename of the deep tree fell from 2.7 to 3.3 s to 0.8 to 1.0 s, with one run of 2.0.
 - **The rename of many files is hardly faster.** 80,000 took 4.2, 3.9 and 3.8 s against 8.8, 4.1 and 4.3, and 800,000 took 43 s in one run of each. The host withheld processor time in the first pair, which has those two runs.
