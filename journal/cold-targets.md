@@ -104,7 +104,7 @@ Here the cores set it. Three more executors without peers each mounted 753 MB in
 | 6 s after the download, default; six runs each | 2.6 (2.4 to 2.7) | 8.0 |
 | the same, `--complete` | 1.5 (1.4 to 1.7) | 5.2 |
 
-**The loop devices and wrappers are four fifths of the difference, and the device server the rest.** The likely cause is the wrapper's additional copy of each byte: preparing new pages was about a third of the busy samples, because these machines return free memory to their host.
+**The loop devices and wrappers are four fifths of the difference, and the device server the rest.** The likely cause is the wrapper's additional copy of each byte: preparing new pages was about two fifths of the busy samples, because these machines return free memory to their host.
 That path is what lets a default mount [leave the device server](device-standby.md), so removing it would withdraw a guarantee. It was kept. None of the following was built:
 
 | option | what it could gain |
@@ -113,4 +113,4 @@ That path is what lets a default mount [leave the device server](device-standby.
 | Virtual files without loop devices for `--lazy`, which does not promise to leave the server | 30% of a cold full read, for that mode only. |
 | Objects: large files as plain files under overlayfs | Unknown. They were never measured against wrappers. |
 
-Even a full read as fast as `--complete` would leave a p99 of 3.5 to 4.5 s, by the release's 4 s for each GB. The target needs fewer new pages for each byte than any layout here has. Until then, a run that reads everything should use `--complete`.
+Even a full read as fast as `--complete` would leave an estimated p99 of 3 to 4.5 s, by the release's 4 s for each GB, and still miss the target. A run that reads everything should use `--complete`.
