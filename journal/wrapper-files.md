@@ -35,6 +35,7 @@ It costs one more copy of each byte. The workspace's image stays file-backed, an
 
 The machine's very first run, with 2 MiB, took 2.76 (9.2), in pages that were new to it.
 Wrappers also beat the virtual files, so `--lazy` uses them wherever loop devices work, and both modes share layers.
+On separate machines, where the cores set the time, [the virtual files were faster](cold-targets.md#the-tail-moved-from-light-runs-to-full-reads).
 
 Readahead can make a read wait for a neighbouring file's content, and fail with it if storage has lost that.
 
