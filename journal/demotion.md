@@ -51,4 +51,6 @@ Three runs of `BenchmarkSlowAndDeadNodes` at 111 runs a second, on 11 of 32 core
 | two nodes are dead, and `check-stop` rejects a third, in 17, 23 and 19 ms | 1 | 68, 178, 172 | 77, 110, 87 |
 | all five crash, and four return with `--max-stale-disks=1` | 0 | 1,535, 1,404, 1,410 | 1,665, 1,593, 1,616 |
 
+On the final code, with 8 cores for each row, the zone's restart stopped commits for 403, 570 and 347 ms, and `check-stop` took 25, 50 and 29 ms. The crash of all, beside saturated benchmarks, stopped them for 1.6 to 2.7 s in six runs.
+
 Throttling or delaying every node caused no demotion, with `--down-timeout=5s`. At a load average of up to 390, one earlier run of the first row gave 1.5 s.

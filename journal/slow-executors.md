@@ -46,6 +46,20 @@ The aims of a p99 of 2 s beside a hung large merge, and of 0.7 s without a link 
 A slow executor's merge locks its paths only when it commits. Inside a rerun it then waited for that rerun's own reservation until the call ended, which one test showed on a saturated machine.
 A commit whose run holds a reservation now locks nothing.
 
+### On the final code
+
+Three runs each on a 32-core EPYC virtual machine with Linux 6.18, at 766e42c. The p99 is that of all runs, in ms.
+
+| fault | cores | p99 | aim |
+| --- | --- | --- | --- |
+| no executor reaches the leader | 32, alone | 385, 417, 397 | 0.7 s: met |
+| a disk hangs during large merges | 32, alone | 3,143, 4,442, 3,452 | 2 s: **missed**, and worse than above. I did not find out why. |
+| none | 10, beside two other rows | 4,461, 9,645, 5,172 | |
+| a disk hangs during short merges; a throttled executor; stalled links | 10 to 12, likewise | 3,038 to 6,349 | not shown, because the row without a fault was saturated too |
+
+Running rows side by side was my mistake, twice: a first attempt had four at a time on 8 cores each, and was worse. The benchmark uses the copy backend, whose unmount examines every open file of the host.
+That was 55% of an executor's profile, and a backlog opens more files. Without a fault, on four busy cores, the benchmark took 83, 96 and 112 s of CPU with release 53cc2b5, and 110, 104 and 87 s with this code, so I saw no regression. These rows need 32 cores each.
+
 ## The probe
 
 It overwrites one byte twice a second, and waits with `sync_file_range`. Over ten minutes at a load average of 300 on 32 cores, with other tests on the same disk:
