@@ -47,7 +47,15 @@ These figures are single runs on that machine, with `GOMAXPROCS=2`. They are pro
 | dead-node schedules and other cluster sizes need the tag | `test/simulator` | 57 s | about 28 s less, by the profile |
 | the 37 tests that compile release 53cc2b5 need the tag | `internal/storage/state` and `gc` | 30 s for the first build; `state` ran for 36 s | no build; 9 s |
 
-What remains:
+**The target of 300 s is missed by 3 to 5 s.** On an idle 32-core AMD EPYC virtual machine with Linux 6.18, root and another user each ran
+`taskset` with two cores and `go test -count=1 ./...` at the same time, after `go test -run '^$' ./...`. The times include linking.
+
+| commit | root | another user | processor time | result |
+| --- | --- | --- | --- | --- |
+| 1f06d84 | 286 s | 285 s | 401 and 410 s | two packages failed, because programs were not installed |
+| 42af564 | 303 s | 305 s | 444 and 455 s | all 93 packages passed |
+
+The runs were half an hour apart, and the simulator alone took 25 and 34 s, so much of the difference is probably noise. `test/writeback` takes 103 to 129 s. What remains:
 
 - The scan of `/proc` in an unmount was 21% of the profile of `test/writeback`. The test process has up to 1,300 descriptors, and each unmount reads them twice.
   Without root there is no PID namespace, so it also visits every process of the machine: beside a CI run the package took 209 s.
