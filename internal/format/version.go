@@ -20,11 +20,16 @@ const (
 	StateVersion3 StateVersion = 3
 	// StateVersion4 covers every command, field and rule whose comment says "Since version 4".
 	StateVersion4 StateVersion = 4
+	// StateVersion5 covers every command, field and rule whose comment says "Since version 5".
+	StateVersion5 StateVersion = 5
 	// OldestStateVersion is the oldest version whose rules this build has. It reads an older state, and raises its version before any other command.
 	OldestStateVersion = StateVersion3
 	// NewestStateVersion is the newest version that this build supports.
-	NewestStateVersion = StateVersion4
+	NewestStateVersion = StateVersion5
 )
 
 // IntermediateRelease has the rules of every version up to OldestStateVersion. It is the oldest release that runs beside this build.
 const IntermediateRelease = "53cc2b5"
+
+// PreviousRelease is the last release. Its newest version is StateVersion4.
+const PreviousRelease = "6d97976"

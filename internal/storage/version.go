@@ -21,10 +21,19 @@ import (
 // runVersionGate raises the format version, while this node leads, to the newest one that every member supports.
 // Members cannot announce their builds through the log, because an older one would refuse that command.
 func (s *service) runVersionGate(ctx context.Context) error {
-	for delay := time.Duration(0); s.replica.getGlobal().GetFormatVersion() < format.NewestStateVersion; {
+	s.waitForVersion(ctx, format.StateVersion4)
+	s.replica.EnableDemotion(ctx, min(demotionTimeout, cmp.Or(s.config.Packs.DownTimeout, demotionTimeout)))
+	s.waitForVersion(ctx, format.NewestStateVersion)
+	s.hasPolledVersions.Store(true)
+	return nil
+}
+
+// waitForVersion polls the members, while this node leads, until version is active or ctx ends.
+func (s *service) waitForVersion(ctx context.Context, version format.StateVersion) {
+	for delay := time.Duration(0); s.replica.getGlobal().GetFormatVersion() < version; {
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-time.After(delay):
 		}
 		if delay = leadershipCheckInterval / 4; s.replica.Status().IsLeader {
@@ -35,9 +44,6 @@ func (s *service) runVersionGate(ctx context.Context) error {
 			s.hasPolledVersions.Store(true)
 		}
 	}
-	s.hasPolledVersions.Store(true)
-	s.replica.EnableDemotion(ctx, min(demotionTimeout, cmp.Or(s.config.Packs.DownTimeout, demotionTimeout))) // It needs version 4.
-	return nil
 }
 
 func (s *service) raiseFormatVersion(ctx context.Context) error {

@@ -176,9 +176,9 @@ func requireVersion4(global *pb.GlobalRecord) error {
 	return nil
 }
 
-// startAncestryMigration follows each change of the format version.
+// startAncestryMigration follows the activation of version 4.
 func (t *transaction) startAncestryMigration() {
-	t.global.IsMigratingAncestry = t.global.FormatVersion == format.StateVersion4
+	t.global.IsMigratingAncestry = true
 	t.migrateAncestry()
 }
 

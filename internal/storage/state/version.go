@@ -40,15 +40,16 @@ func (t *transaction) raiseFormatVersion(raise *pb.RaiseFormatVersion) (*pb.Resu
 		}
 	}
 	abortOnError(checkSupported(raise.Version))
+	activatesVersion4 := !t.isActive(format.StateVersion4) && raise.Version >= format.StateVersion4
 	t.global.FormatVersion = raise.Version
-	if t.isActive(format.StateVersion4) {
-		t.global.ClusterEpoch = format.GetClusterEpoch(t.global.ClusterEpoch, t.global.FenceIndex)
-		t.createCellRecord()
-	}
 	if len(t.global.DigestKey) == 0 {
 		t.global.DigestKey, t.global.DigestKeyIndex = raise.DigestKey, t.global.Index
 	}
-	t.startAncestryMigration()
+	if activatesVersion4 {
+		t.global.ClusterEpoch = format.GetClusterEpoch(t.global.ClusterEpoch, t.global.FenceIndex)
+		t.createCellRecord()
+		t.startAncestryMigration()
+	}
 	return &pb.Result{}, nil
 }
 
