@@ -2129,9 +2129,13 @@ type Commit struct {
 	// Since version 4. Set for a commit to a fork with a source: the globs of its tracked reads.
 	TrackReads []string `protobuf:"bytes,82,rep,name=track_reads,json=trackReads,proto3" json:"track_reads,omitempty"`
 	// Since version 4. As in GenerationInfo.
-	Subject       string `protobuf:"bytes,47,opt,name=subject,proto3" json:"subject,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Subject string `protobuf:"bytes,47,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Since version 5. The newest generation that the mount has shown or committed, and its ID.
+	// The commit is refused as history_lost if the workspace has another under that number, or none.
+	NewestGeneration   uint64 `protobuf:"varint,90,opt,name=newest_generation,json=newestGeneration,proto3" json:"newest_generation,omitempty"`
+	NewestGenerationId []byte `protobuf:"bytes,91,opt,name=newest_generation_id,json=newestGenerationId,proto3" json:"newest_generation_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -2302,6 +2306,20 @@ func (x *Commit) GetSubject() string {
 		return x.Subject
 	}
 	return ""
+}
+
+func (x *Commit) GetNewestGeneration() uint64 {
+	if x != nil {
+		return x.NewestGeneration
+	}
+	return 0
+}
+
+func (x *Commit) GetNewestGenerationId() []byte {
+	if x != nil {
+		return x.NewestGenerationId
+	}
+	return nil
 }
 
 // Since version 4. Moves ForkSource.merged_generation. The commit is refused as superseded unless that is previous_generation.
@@ -3546,7 +3564,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05delta\x18\x01 \x01(\v2\x10.snapws.v1.DeltaR\x05delta\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\fR\astageId\x12\x1f\n" +
 	"\vbatch_count\x18\x03 \x01(\rR\n" +
-	"batchCount\"\xa3\x06\n" +
+	"batchCount\"\x82\a\n" +
 	"\x06Commit\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\fR\amountId\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12,\n" +
@@ -3571,7 +3589,9 @@ const file_command_proto_rawDesc = "" +
 	"fork_merge\x18Q \x01(\v2\x14.snapws.v1.ForkMergeR\tforkMerge\x12\x1f\n" +
 	"\vtrack_reads\x18R \x03(\tR\n" +
 	"trackReads\x12\x18\n" +
-	"\asubject\x18/ \x01(\tR\asubjectB\x12\n" +
+	"\asubject\x18/ \x01(\tR\asubject\x12+\n" +
+	"\x11newest_generation\x18Z \x01(\x04R\x10newestGeneration\x120\n" +
+	"\x14newest_generation_id\x18[ \x01(\fR\x12newestGenerationIdB\x12\n" +
 	"\x10_last_generation\"u\n" +
 	"\tForkMerge\x12\x17\n" +
 	"\afork_id\x18\x01 \x01(\fR\x06forkId\x12/\n" +

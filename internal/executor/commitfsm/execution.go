@@ -41,8 +41,8 @@ func (s State) checkExecution(result Executed) (State, []Effect) {
 	switch {
 	case isSuperseded && s.call.acceptsSuperseded():
 		return s.executeRequest() // Each repetition follows a commit of another copy.
-	case isSuperseded:
-		fence := result.Fence.Add(apierror.Superseded)
+	case isSuperseded || apierror.HasCode(result.Err, apierror.HistoryLost):
+		fence := result.Fence.Add(apierror.From(result.Err).Code)
 		s.call.failure = fence.NewError(s.directory)
 		return s, []Effect{StoreFence{fence}}
 	case apierror.HasCode(result.Err, apierror.BaseExpired) && !s.call.hasQueriedEpoch:
@@ -52,7 +52,7 @@ func (s State) checkExecution(result Executed) (State, []Effect) {
 	return s.finishExecution(result)
 }
 
-// finishFenceWrite ignores a failure to add the reason superseded, because storage still refuses that mount's commits.
+// finishFenceWrite ignores a failure to add a reason, because storage still refuses that mount's commits.
 func (s State) finishFenceWrite(stored FenceStored) (State, []Effect) {
 	if s.call.failure != nil {
 		return s.finishExecution(Executed{Err: s.call.failure})

@@ -2,11 +2,10 @@ package writeback
 
 import (
 	"bytes"
-	"fmt"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/commitfsm"
-	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -17,17 +16,7 @@ func ComputeGenerationID(generation *pb.GenerationInfo) []byte {
 	if stored := generation.GetGenerationId(); len(stored) > 0 {
 		return stored
 	}
-	return computeTimeBasedID(generation)
-}
-
-// computeTimeBasedID returns the ID of a generation from before format version 4. An executor of release 53cc2b5 gives it for every generation.
-// Callers store it, so its encoding must not change.
-func computeTimeBasedID(generation *pb.GenerationInfo) []byte {
-	if len(generation.GetDigest()) == 0 {
-		return nil
-	}
-	hash := chunk.ComputeHash(fmt.Appendf(nil, "%d %d %x", generation.GetGeneration(), generation.GetTimeNs(), generation.GetDigest()))
-	return hash[:id.Size]
+	return format.ComputeTimeBasedID(generation)
 }
 
 // ValidateGenerationID requires an ID with each generation but 0, which has none.
@@ -43,7 +32,7 @@ func ValidateGenerationID(generation uint64, generationID []byte) error {
 
 // CheckGenerationID fails unless expectedID is the ID of generation.
 func CheckGenerationID(generation *pb.GenerationInfo, expectedID []byte) error {
-	if actualID := ComputeGenerationID(generation); !bytes.Equal(actualID, expectedID) && !bytes.Equal(computeTimeBasedID(generation), expectedID) {
+	if actualID := ComputeGenerationID(generation); !bytes.Equal(actualID, expectedID) && !format.HasGenerationID(generation, expectedID) {
 		return apierror.New(apierror.BaseExpired,
 			"generation %d has ID %x, expected %x: the number belongs to another commit than the one that was read; read the workspace again",
 			generation.GetGeneration(), actualID, expectedID)

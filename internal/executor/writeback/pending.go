@@ -67,8 +67,10 @@ func (l *CommitState) send(ctx context.Context, pending *pb.PendingCommit, pageB
 		return nil, err
 	}
 	if commit := pending.GetCommand().GetCommit(); commit != nil {
-		// A replica ignores both fields before version 2.
+		// A replica ignores each of these fields before its version.
 		commit.LastGeneration, pending.Command.RequestDescription = new(l.state.GetLastGeneration()), l.requestDescription
+		newest := commitfsm.GetNewestGeneration(l.record, l.state, nil)
+		commit.NewestGeneration, commit.NewestGenerationId = newest.Generation, newest.ID
 	}
 	progress.From(ctx).Enter(progress.PhasePersist)
 	reply := (&operation{CommitState: l, buildSavedTree: buildSavedTree}).run(ctx, commitfsm.AttemptBuilt{Attempt: pending})

@@ -46,6 +46,9 @@ func (t *transaction) commit(r request, commit *pb.Commit) (*pb.Result, error) {
 		return nil, err
 	}
 	workspace := t.getWorkspace(mount.WorkspaceId)
+	if err := t.checkNewestGeneration(workspace, commit); err != nil {
+		return nil, err
+	}
 	if err := t.checkCopyEpoch(workspace, commit); err != nil {
 		return nil, cmp.Or(t.checkForgottenCommits(workspace, mount, commit), err)
 	}

@@ -3,7 +3,9 @@ package state
 import (
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/proto/pb"
 )
 
 // A mount names its base by generation number. After a restore, or after members were declared lost, the
@@ -29,4 +31,15 @@ func (m *Machine) FenceHoldings(batch *pebble.Batch, index, nonce uint64) (err e
 // isFenced reports whether the session opened a holding before the fence.
 func (t *transaction) isFenced(session string, holdingID []byte) bool {
 	return t.global.FenceIndex > 0 && decodeNumber(t.get(makeHoldingKey(session, holdingID))) <= t.global.FenceIndex
+}
+
+// checkNewestGeneration detects a loss that set no fence, as when a majority returns with older disks and the mount's pin survives.
+// The mount pins its newest generation, so one that is missing was lost. Since version 5.
+func (t *transaction) checkNewestGeneration(workspace *pb.WorkspaceRecord, commit *pb.Commit) error {
+	if len(commit.NewestGenerationId) == 0 || !t.isActive(format.StateVersion5) ||
+		format.HasGenerationID(t.getGeneration(workspace, commit.NewestGeneration).GetInfo(), commit.NewestGenerationId) {
+		return nil
+	}
+	return apierror.New(apierror.HistoryLost, "workspace %q lacks the generation %d with ID %.16x, which the mount has read or committed",
+		workspace.Name, commit.NewestGeneration, commit.NewestGenerationId)
 }
