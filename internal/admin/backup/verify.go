@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -82,7 +83,7 @@ func verifyCell(ctx context.Context, store objectstore.Store, content *inventory
 	}
 	progress.From(ctx).Begin("verifying", 0)
 	v := newVerifier(store)
-	if v.scratch, err = openScratchState(); err != nil {
+	if v.scratch, err = openScratchState(vfs.Default); err != nil {
 		return Report{}, err
 	}
 	defer v.scratch.close()
@@ -131,7 +132,7 @@ func (v *verifier) verifyBackup(ctx context.Context, record *pb.BackupRecord) (p
 		if err != nil || v.scratch == nil {
 			return err
 		}
-		return v.scratch.saveIndex(name, data[layouts[name].FrameBytes:])
+		return v.scratch.saveIndex(ctx, name, data[layouts[name].FrameBytes:])
 	}); err != nil {
 		return nil, err
 	}
