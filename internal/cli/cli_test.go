@@ -16,6 +16,7 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 func TestExitCodes(t *testing.T) {
@@ -102,7 +103,7 @@ func TestCommitCommandOfARunHasAllItsOptions(t *testing.T) {
 	command := formatCommitCommand("/run/s", "/tmp/kept mount", client.CommitOptions{
 		Message: "It's $done", Author: "ada", Merge: client.MergeUnion, RequireUnchanged: []string{"a b", ""}, RequireHead: true, RequestID: "job",
 	})
-	words, err := exec.Command("sh", "-c", `printf '%s|' `+command).Output()
+	words, err := testcommand.LogErrors(t, exec.Command("sh", "-c", `printf '%s|' `+command)).Output()
 	require.NoError(t, err)
 	require.Equal(t, "snapws|commit|/tmp/kept mount|--socket=/run/s|--request-id=job|--merge=union|--require-unchanged=a b|--require-unchanged=.|"+
 		"--require-head|--replayed-changes=skip|--author=ada|--message=It's $done|", string(words))

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/admin/objectstore"
 	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 // startS3Server runs SeaweedFS on loopback, points the AWS environment variables at it, and returns a bucket's location.
@@ -42,7 +43,7 @@ func startS3Server(t *testing.T) string {
 	}
 	server := exec.CommandContext(t.Context(), binary, arguments...)
 	server.Dir, server.SysProcAttr = directory, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	require.NoError(t, server.Start())
+	require.NoError(t, testcommand.LogErrors(t, server).Start())
 	t.Cleanup(func() { _ = server.Wait() })
 
 	address := listeners[0].Addr().String()

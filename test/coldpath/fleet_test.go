@@ -24,6 +24,7 @@ import (
 	"github.com/quillfern/snapws/internal/dev/bench"
 	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 var (
@@ -108,7 +109,7 @@ func BenchmarkProfile(b *testing.B) {
 	b.ReportMetric(sumBytes(f.storageLinks)/1e9, "storage-GB")
 	f.importer.Restart()
 	arguments := append([]string{"bench", "report", "--json", "--socket", f.importer.Socket, "--scratch-dir", f.NewDirectory()}, recordPaths...)
-	output, err := exec.Command(f.Binary, arguments...).Output()
+	output, err := testcommand.LogErrors(b, exec.Command(f.Binary, arguments...)).Output()
 	require.NoError(b, err, "%.3000s", output)
 	var report bench.Report
 	require.NoError(b, json.Unmarshal(output, &report))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 func TestAcknowledgedMountSurvivesAPowerLoss(t *testing.T) {
@@ -33,7 +34,7 @@ func TestMountThatWasSyncedWhilePendingSurvivesAPowerLoss(t *testing.T) {
 		t.Run(fileSystem, func(t *testing.T) {
 			f := newDiskFixture(t, testcluster.Overlay, fileSystem)
 			point := f.executor.HandleAt("overlay.publish", func(context.Context, string) error {
-				assert.NoError(t, exec.Command("sync", "--file-system", f.disk.mountPoint).Run())
+				assert.NoError(t, testcommand.LogErrors(t, exec.Command("sync", "--file-system", f.disk.mountPoint)).Run())
 				return nil
 			})
 			path := f.mountOnDisk("run")

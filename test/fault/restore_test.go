@@ -19,6 +19,7 @@ import (
 	"github.com/quillfern/snapws/internal/admin/backup"
 	"github.com/quillfern/snapws/test/history"
 	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/testcommand"
 	"github.com/quillfern/snapws/test/workload"
 )
 
@@ -47,7 +48,7 @@ func startBackupLoop(t *testing.T, cluster *testcluster.Cluster, hasDeclaredLoss
 			taken := &takenBackup{minGenerations: readGenerations()}
 			ctx, cancel := context.WithTimeout(context.Background(), testcluster.WaitTimeout)
 			command := exec.CommandContext(ctx, cluster.Binary, "backup", "create", loop.location, "--keep=2", "--json", "--identity-dir", identityDirectory)
-			output, err := command.Output()
+			output, err := testcommand.LogErrors(t, command).Output()
 			if cancel(); err != nil {
 				assert.Equal(t, 75, command.ProcessState.ExitCode(), "%s", output)
 			} else if assert.NoError(t, json.Unmarshal(output, &taken.Summary)) {
@@ -68,7 +69,7 @@ func startBackupLoop(t *testing.T, cluster *testcluster.Cluster, hasDeclaredLoss
 // verifyLocation requires one problem for each pack that lostPacks has under the name of a stored backup, and no other problem.
 func verifyLocation(t *testing.T, cluster *testcluster.Cluster, location string, lostPacks map[string][]string) {
 	command := exec.CommandContext(context.Background(), cluster.Binary, "backup", "verify", location, "--json")
-	output, err := command.Output()
+	output, err := testcommand.LogErrors(t, command).Output()
 	var report backup.Report
 	if !assert.NoError(t, json.Unmarshal(output, &report), "%v: %s", err, output) {
 		return

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/dev/devcluster"
 	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 // isolationScript starts a run among other mounts and runs of the same user, earlier and later ones, and lets it look for them.
@@ -96,7 +97,7 @@ func TestRunWithoutPrivilegeIsIsolated(t *testing.T) {
 	}
 	t.Cleanup(func() {
 		if cluster, err := devcluster.Load(filepath.Join(f.directory, "cluster")); err == nil {
-			require.NoError(t, exec.Command(f.Binary, "dev", "down", "--dir", cluster.Directory).Run())
+			require.NoError(t, testcommand.LogErrors(t, exec.Command(f.Binary, "dev", "down", "--dir", cluster.Directory)).Run())
 		}
 	})
 	require.NoError(t, os.WriteFile(filepath.Join(f.directory, "script"), []byte(isolationScript), 0o644))

@@ -15,6 +15,7 @@ import (
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 func TestLargeManifestKeepsTheCacheWithinItsSize(t *testing.T) {
@@ -31,7 +32,7 @@ func TestLargeManifestKeepsTheCacheWithinItsSize(t *testing.T) {
 	}
 	_, err := f.client.Mount(t.Context(), "links", f.NewPath(), client.MountOptions{})
 	require.ErrorIs(t, err, client.ErrNoSpace)
-	listing, err := f.newCommand("ls", "links").Output()
+	listing, err := testcommand.LogErrors(t, f.newCommand("ls", "links")).Output()
 	require.NoError(t, err, "a read needs no room for the manifest")
 	require.Contains(t, string(listing), fmt.Sprint(linkCount-1))
 	requireWithinLimit()

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 func TestMain(m *testing.M) { testcluster.RunInMountNamespace(m) }
@@ -97,7 +98,7 @@ func (f *fixture) newCommand(arguments ...string) *exec.Cmd {
 // startProcess starts command, and kills it when the test ends. The channel is closed when it has exited.
 func (f *fixture) startProcess(command *exec.Cmd) <-chan struct{} {
 	f.t.Helper()
-	require.NoError(f.t, command.Start())
+	require.NoError(f.t, testcommand.LogErrors(f.t, command).Start())
 	exited := make(chan struct{})
 	go func() {
 		defer close(exited)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 var listedCount = flag.Int("workspaces", 3000, "the number of workspaces of BenchmarkList")
@@ -51,7 +52,7 @@ func BenchmarkList(b *testing.B) {
 		command := exec.CommandContext(b.Context(), cluster.Binary, "list", "--json", "--socket", cluster.Executors[0].Socket)
 		observer := &listingObserver{command: command}
 		command.Stdout = observer
-		require.NoError(b, command.Run())
+		require.NoError(b, testcommand.LogErrors(b, command).Run())
 		require.Equal(b, *listedCount, observer.nameCount)
 		b.ReportMetric(float64(observer.peakKiB)/1024, "peak-MiB")
 	}

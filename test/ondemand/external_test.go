@@ -12,6 +12,7 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 func TestExternalDeviceServerOutlastsItsExecutors(t *testing.T) {
@@ -23,7 +24,7 @@ func TestExternalDeviceServerOutlastsItsExecutors(t *testing.T) {
 		}
 		f.executor.Kill()
 		server := exec.Command(f.Binary, "device-server", "--persistent", f.executor.DataDirectory)
-		require.NoError(f, server.Start())
+		require.NoError(f, testcommand.LogErrors(f, server).Start())
 		defer func() { require.NoError(f, server.Process.Kill()); require.Error(f, server.Wait()) }()
 		f.executor.Argv = append(f.executor.Argv, "--external-device-server")
 		f.executor.Restart()

@@ -15,6 +15,7 @@ import (
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 var onlyOnDemand = []injection{withoutBackgroundDownloads}
@@ -114,7 +115,7 @@ func TestKilledReaderBlocksNeitherUnmountNorRestart(t *testing.T) {
 		mount := f.mountIncomplete()
 		f.forEachStorageNode((*testcluster.Node).Pause)
 		reader := exec.Command("cat", filepath.Join(mount.Path, f.getLargePath(0)))
-		require.NoError(f, reader.Start())
+		require.NoError(f, testcommand.LogErrors(f, reader).Start())
 		time.Sleep(500 * time.Millisecond)
 		require.NoError(f, reader.Process.Kill())
 		require.Error(f, reader.Wait())

@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 var (
@@ -116,7 +117,7 @@ func startServer(b *testing.B, port string, arguments ...string) {
 	}
 	server := exec.Command(arguments[0], arguments[1:]...)
 	server.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	require.NoError(b, server.Start())
+	require.NoError(b, testcommand.LogErrors(b, server).Start())
 	b.Cleanup(func() {
 		_ = syscall.Kill(-server.Process.Pid, syscall.SIGKILL)
 		_ = server.Wait()

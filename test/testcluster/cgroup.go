@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/executor/cgroup"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 // Cgroup is a cgroup of one test.
@@ -36,7 +37,7 @@ func NewCgroup(t testing.TB, version int) *Cgroup {
 func (c *Cgroup) StartProcess(command *exec.Cmd) {
 	c.t.Helper()
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	require.NoError(c.t, c.Start(command))
+	require.NoError(c.t, c.Start(testcommand.LogErrors(c.t, command)))
 	c.t.Cleanup(func() {
 		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // It may have exited.
 		c.SetFrozen(false)

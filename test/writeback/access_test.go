@@ -11,6 +11,7 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 func TestMountIsUsedOnlyByItsOwner(t *testing.T) {
@@ -28,7 +29,7 @@ func TestMountIsUsedOnlyByItsOwner(t *testing.T) {
 			credential.Groups = nil
 		}
 		command.Dir, command.SysProcAttr = "/", &syscall.SysProcAttr{Credential: credential}
-		output, _ := command.Output() // The output has the error.
+		output, _ := testcommand.LogErrors(t, command).Output() // The output has the error.
 		return string(output)
 	}
 	w := newWorkspace(t, cluster, "echo 1 > a")

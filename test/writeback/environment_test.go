@@ -12,6 +12,7 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 // restartUnder restarts an executor as the last argument of wrapper.
@@ -25,7 +26,7 @@ func restartUnder(executor *testcluster.Node, wrapper ...string) {
 // runDoctor returns the status and detail of each check.
 func runDoctor(t *testing.T, cluster *testcluster.Cluster, wrapper ...string) map[string]string {
 	arguments := append(wrapper, cluster.Binary, "doctor", "--json", "--socket", cluster.Executors[0].Socket)
-	output, _ := exec.Command(arguments[0], arguments[1:]...).Output() // A failed check is exit code 1.
+	output, _ := testcommand.LogErrors(t, exec.Command(arguments[0], arguments[1:]...)).Output() // A failed check is exit code 1.
 	var report struct {
 		Checks []struct{ Name, Status, Detail string }
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 var trafficRunCount = flag.Int("runs", 40, "number of runs in each case of TestToolTraffic")
@@ -100,7 +101,7 @@ func playWave(w *workspace, scripts []string, options client.CommitOptions) (ref
 	for index, script := range scripts {
 		runs[index] = w.mount(index, "")
 		shells.Go(func() (err error) {
-			outputs[index], err = newShell(runs[index].Path, script).Output()
+			outputs[index], err = testcommand.LogErrors(t, newShell(runs[index].Path, script)).Output()
 			return err
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 func TestMain(m *testing.M) { testcluster.RunInMountNamespace(m) }
@@ -37,7 +38,7 @@ func TestCountsShowCopiesAndUsers(t *testing.T) {
 		sandbox := exec.Command("unshare", "--mount", "sh", "-ec", script+"; echo; read -r line", path)
 		input, _ := sandbox.StdinPipe() // Start reports a lack of descriptors too.
 		output, _ := sandbox.StdoutPipe()
-		require.NoError(t, sandbox.Start())
+		require.NoError(t, testcommand.LogErrors(t, sandbox).Start())
 		_, err = bufio.NewReader(output).ReadString('\n')
 		require.NoError(t, err)
 		actual, err := reader.ReadCounts(int(root.Fd()), stat.Dev)

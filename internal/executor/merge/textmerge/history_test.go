@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/test/testcommand"
 )
 
 var (
@@ -26,7 +28,7 @@ func mergeWithGit(t *testing.T, directory, base, ours, theirs string) (merged st
 	}
 	command := exec.Command("git", "merge-file", "--stdout", "ours", "base", "theirs")
 	command.Dir = directory
-	output, err := command.Output()
+	output, err := testcommand.LogErrors(t, command).Output()
 	if _, isExit := errors.AsType[*exec.ExitError](err); !isExit {
 		require.NoError(t, err)
 	}
@@ -39,7 +41,7 @@ func hasEqualEdit(directory string) bool {
 	for _, side := range []string{"ours", "theirs"} {
 		command := exec.Command("git", "diff", "--no-index", "--no-indent-heuristic", "--unified=0", "base", side)
 		command.Dir = directory
-		output, _ := command.Output() // It exits 1 if the files differ.
+		output, _ := testcommand.LogErrors(t, command).Output() // It exits 1 if the files differ.
 		for _, text := range strings.Split(string(output), "\n@@ ")[1:] {
 			header, lines, _ := strings.Cut(text, "\n")
 			edit := strings.Fields(header)[0] + "\n" + strings.TrimSuffix(lines, "\n")
