@@ -2134,8 +2134,10 @@ type Commit struct {
 	// The commit is refused as history_lost if the workspace has another under that number, or none.
 	NewestGeneration   uint64 `protobuf:"varint,90,opt,name=newest_generation,json=newestGeneration,proto3" json:"newest_generation,omitempty"`
 	NewestGenerationId []byte `protobuf:"bytes,91,opt,name=newest_generation_id,json=newestGenerationId,proto3" json:"newest_generation_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Since version 5. Unless it is 0, any other head is a conflict, also one that changed only modification times.
+	ExpectedHead  uint64 `protobuf:"varint,92,opt,name=expected_head,json=expectedHead,proto3" json:"expected_head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -2320,6 +2322,13 @@ func (x *Commit) GetNewestGenerationId() []byte {
 		return x.NewestGenerationId
 	}
 	return nil
+}
+
+func (x *Commit) GetExpectedHead() uint64 {
+	if x != nil {
+		return x.ExpectedHead
+	}
+	return 0
 }
 
 // Since version 4. Moves ForkSource.merged_generation. The commit is refused as superseded unless that is previous_generation.
@@ -3564,7 +3573,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05delta\x18\x01 \x01(\v2\x10.snapws.v1.DeltaR\x05delta\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\fR\astageId\x12\x1f\n" +
 	"\vbatch_count\x18\x03 \x01(\rR\n" +
-	"batchCount\"\x82\a\n" +
+	"batchCount\"\xa7\a\n" +
 	"\x06Commit\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\fR\amountId\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12,\n" +
@@ -3591,7 +3600,8 @@ const file_command_proto_rawDesc = "" +
 	"trackReads\x12\x18\n" +
 	"\asubject\x18/ \x01(\tR\asubject\x12+\n" +
 	"\x11newest_generation\x18Z \x01(\x04R\x10newestGeneration\x120\n" +
-	"\x14newest_generation_id\x18[ \x01(\fR\x12newestGenerationIdB\x12\n" +
+	"\x14newest_generation_id\x18[ \x01(\fR\x12newestGenerationId\x12#\n" +
+	"\rexpected_head\x18\\ \x01(\x04R\fexpectedHeadB\x12\n" +
 	"\x10_last_generation\"u\n" +
 	"\tForkMerge\x12\x17\n" +
 	"\afork_id\x18\x01 \x01(\fR\x06forkId\x12/\n" +

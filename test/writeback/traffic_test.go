@@ -101,7 +101,7 @@ func playWave(w *workspace, scripts []string, options client.CommitOptions) (ref
 	for index, script := range scripts {
 		runs[index] = w.mount(index, "")
 		shells.Go(func() (err error) {
-			outputs[index], err = testcommand.LogErrors(t, newShell(runs[index].Path, script)).Output()
+			outputs[index], err = testcommand.LogErrors(w.t, newShell(runs[index].Path, script)).Output()
 			return err
 		})
 	}

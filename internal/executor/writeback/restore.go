@@ -7,12 +7,16 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/executor/upload"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -57,12 +61,9 @@ func (w *Writer) restore(ctx context.Context, request *pb.RestoreRequest, author
 	if err != nil {
 		return nil, err
 	}
-	if key := request.GetRequestKey(); key != "" {
-		// The first request may have succeeded, and its source may have been collected since.
-		result, err := w.lookUpRequest(ctx, newCommitLookup(workspace.GetId(), key, describeRestore(request.GetGeneration())))
-		if result != nil || err != nil {
-			return result, err
-		}
+	// The first request may have succeeded, and its source may have been collected since.
+	if result, err := w.lookUpRestore(ctx, workspace.GetId(), request); result != nil || err != nil {
+		return result, err
 	}
 	// This pin also covers the time between two attempts.
 	pinID, tree, err := pin(ctx, &pb.OpenMount{Workspace: request.GetWorkspace(), WorkspaceId: workspace.GetId(), Generation: request.GetGeneration()})
@@ -72,24 +73,72 @@ func (w *Writer) restore(ctx context.Context, request *pb.RestoreRequest, author
 	defer w.session.CloseMount(pinID)
 	repaired, originalPaths := tree.RepairOrphans()
 	restored := restoredSource{workspaceID: workspaceID, repairs: manifest.ListChanges(tree, repaired), originalPaths: originalPaths}
+	result, err := w.commitRestore(ctx, request, restored, author)
+	for err == nil && !isExactRestore(result) {
+		generation := result.GetGeneration().GetGeneration()
+		if result, err = w.commitRestore(ctx, newRepeatedRestore(request, generation), restored, author); err != nil {
+			return nil, apierror.New(apierror.OutcomeUnknown,
+				"generation %d has the restored content with a concurrent commit's modification times, and the restore of those failed: %v", generation, err)
+		}
+	}
+	return result, err
+}
+
+// isExactRestore reports whether no commit came between a restore and the head that it read.
+// Before version 5, storage accepts a restore after a commit of only modification times, and keeps them. Such a restore is repeated.
+func isExactRestore(result *pb.Result) bool {
+	return result.GetGeneration().GetGeneration() == result.GetGeneration().GetBaseGeneration()+1
+}
+
+// newRepeatedRestore returns the request that follows the inexact restore in generation. Its key is a stored format.
+func newRepeatedRestore(request *pb.RestoreRequest, generation uint64) *pb.RestoreRequest {
+	repeated := proto.CloneOf(request)
+	if request.GetRequestKey() != "" {
+		repeated.RequestKey = fmt.Sprint("repeated-restore-", generation)
+	}
+	return repeated
+}
+
+// lookUpRestore returns the last result of the request's key and of its repetitions, or nil.
+// It starts no missing repetition, because the caller may have received the inexact result from the previous release.
+func (w *Writer) lookUpRestore(ctx context.Context, workspaceID []byte, request *pb.RestoreRequest) (last *pb.Result, _ error) {
+	for request.GetRequestKey() != "" {
+		result, err := w.lookUpRequest(ctx, newCommitLookup(workspaceID, request.GetRequestKey(), describeRestore(request.GetGeneration())))
+		if err != nil || result == nil || isExactRestore(result) {
+			return cmp.Or(result, last), err
+		}
+		last, request = result, newRepeatedRestore(request, result.GetGeneration().GetGeneration())
+	}
+	return nil, nil
+}
+
+// commitRestore makes attempts until one has no conflict.
+func (w *Writer) commitRestore(ctx context.Context, request *pb.RestoreRequest, restored restoredSource, author string) (*pb.Result, error) {
 	attempt := func(reservationID []byte) (*pb.Result, error) {
 		return retryExpired(func() (*pb.Result, error) { return w.attemptRestore(ctx, request, restored, author, reservationID) })
 	}
-	result, err := attempt(nil)
-	for apierror.HasCode(err, apierror.Conflict) {
-		reservation, _, reserveErr := w.Reserve(ctx, &pb.ReserveRequest{
-			Read: &pb.ReadEntriesRequest{WorkspaceId: workspace.GetId(), Paths: [][]byte{{}}}, Kind: pb.ReservationKind_RESERVATION_KIND_RESTORE,
+	// Before version 5, only a reservation holds back commits of modification times.
+	if w.storage.IsActive(format.StateVersion5) {
+		if result, err := attempt(nil); !apierror.HasCode(err, apierror.Conflict) {
+			return result, err
+		}
+	}
+	for {
+		reservation, _, err := w.Reserve(ctx, &pb.ReserveRequest{
+			Read: &pb.ReadEntriesRequest{WorkspaceId: restored.workspaceID.Bytes(), Paths: [][]byte{{}}}, Kind: pb.ReservationKind_RESERVATION_KIND_RESTORE,
 		})
-		if reserveErr != nil {
-			return nil, reserveErr
+		if err != nil {
+			return nil, err
 		}
 		// A staged attempt first publishes the stages that were queued before the reservation, and keeps that for the next one.
-		if result, err = attempt(reservation.ID.Bytes()); apierror.HasCode(err, apierror.Conflict) && reservation.isRenewed() {
+		result, err := attempt(reservation.ID.Bytes())
+		if apierror.HasCode(err, apierror.Conflict) && reservation.isRenewed() {
 			result, err = attempt(reservation.ID.Bytes())
 		}
-		reservation.Release()
+		if reservation.Release(); !apierror.HasCode(err, apierror.Conflict) {
+			return result, err
+		}
 	}
-	return result, err
 }
 
 // attemptRestore is refused if any commit lands meanwhile. reservationID is nil, or a reservation of the root.
@@ -142,6 +191,12 @@ func (w *Writer) attemptRestore(
 	}
 	commit.ReservationId = selectReservationID(commit.GetPayload(), reservationID)
 	commit.Preconditions = []*pb.Precondition{{BaseGeneration: headGeneration}}
+	if w.storage.IsActive(format.StateVersion5) {
+		commit.ExpectedHead = headGeneration
+	}
+	if err := failpoint.Inject(ctx, "restore.before-commit"); err != nil {
+		return nil, err
+	}
 	if !u.HasStage() {
 		defer w.endReservation(reservationID, false)
 	}

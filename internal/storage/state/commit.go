@@ -91,6 +91,9 @@ func (e *editor) finishCommit(r request) (*pb.Result, error) {
 	if err := cmp.Or(e.checkRemovedDirectories(""), e.checkPreconditions(commit.Preconditions)); err != nil {
 		return nil, err
 	}
+	if e.t.isActive(format.StateVersion5) && commit.ExpectedHead != 0 && commit.ExpectedHead != e.workspace.Head {
+		e.addConflict("", e.workspace.Head)
+	}
 	if e.hasConflicts() {
 		return nil, e.buildConflictError()
 	}
