@@ -8,6 +8,7 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/internal/storage/reservation"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
@@ -57,6 +58,7 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	if err := s.reservations.Reserve(ctx, reservationID, transport.GetPeer(ctx).Name, workspaceID, paths, appended, request.GetKind()); err != nil {
 		return nil, err
 	} else if request.GetIsRenewal() {
+		failpoint.Reach("storage.reservation-renewed")
 		return &pb.ReadEntriesResponse{}, nil
 	}
 	if err := s.confirmGrant(ctx, reservationID, term, request.GetKind()); err != nil {

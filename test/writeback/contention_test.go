@@ -58,12 +58,32 @@ func commitConcurrently(w *workspace, options client.CommitOptions, edit func(in
 	return results
 }
 
-func requireConsecutive(t *testing.T, results []client.CommitResult, maxAttempts int) {
+// requireConsecutive returns the attempts of each result.
+func requireConsecutive(t *testing.T, results []client.CommitResult) (attemptCounts []int) {
 	slices.SortFunc(results, func(a, b client.CommitResult) int { return int(a.Generation) - int(b.Generation) })
 	for index, result := range results {
 		require.EqualValues(t, index+2, result.Generation)
-		require.LessOrEqual(t, result.Attempts, maxAttempts)
+		attemptCounts = append(attemptCounts, result.Attempts)
 	}
+	return attemptCounts
+}
+
+// startSingleLeaderCluster returns a cluster in which only a timeout ends a reservation early, because its leader cannot change.
+func startSingleLeaderCluster(t *testing.T) *testcluster.Cluster {
+	return testcluster.Start(t, testcluster.Config{StorageCount: 1})
+}
+
+// requireTwoAttemptsEach allows one further attempt for each reservation that timed out, as it does if its executor stalls.
+// Nodes that are goroutines stall together, which ends no reservation.
+func requireTwoAttemptsEach(t *testing.T, cluster *testcluster.Cluster, attemptCounts ...int) {
+	extraCount, timeoutCount := 0, 0
+	for _, count := range attemptCounts {
+		extraCount += max(0, count-2)
+	}
+	if testcluster.IsIntegration {
+		timeoutCount = int(cluster.Storage[0].ReadMetric("snapws_reservation_timeouts_total"))
+	}
+	require.LessOrEqual(t, extraCount, timeoutCount, "attempt counts: %v", attemptCounts)
 }
 
 func TestDisjointWritersNeedOneAttempt(t *testing.T) {
@@ -74,12 +94,12 @@ func TestDisjointWritersNeedOneAttempt(t *testing.T) {
 		}
 		return os.WriteFile(filepath.Join(directory, "notes", strconv.Itoa(index)), []byte("note"), 0o644)
 	})
-	requireConsecutive(t, results, 1)
+	require.LessOrEqual(t, slices.Max(requireConsecutive(t, results)), 1)
 	require.Len(t, w.readHead(), *writerCount)
 }
 
 func TestAppendingWritersNeedTwoAttempts(t *testing.T) {
-	w := newWorkspace(t, testcluster.GetShared(t, ""), "echo header > memory")
+	w := newWorkspace(t, startSingleLeaderCluster(t), "echo header > memory")
 	// All records end in the same line, which a merge must not collapse.
 	formatRecord := func(index int) string { return fmt.Sprintf("record %d\nend\n", index) }
 	results := commitConcurrently(w, union, func(index int, directory string) error {
@@ -90,28 +110,34 @@ func TestAppendingWritersNeedTwoAttempts(t *testing.T) {
 		records[result.Generation-2] = formatRecord(index)
 	}
 	require.Equal(t, "header\n"+strings.Join(records, ""), w.readHead()["memory"])
-	requireConsecutive(t, results, 2)
+	requireTwoAttemptsEach(t, w.cluster, requireConsecutive(t, results)...)
 }
 
 func TestRerunsOfACounterAreSerialized(t *testing.T) {
 	testcluster.RequireIntegration(t)
 	t.Parallel()
-	cluster := testcluster.GetShared(t, "")
+	cluster := startSingleLeaderCluster(t)
 	w := newWorkspace(t, cluster, "echo 0 > counter")
-	options := client.RunOptions{ScratchDirectory: cluster.NewDirectory(), Retries: 1}
+	options, executionCounts := client.RunOptions{ScratchDirectory: cluster.NewDirectory(), Retries: *writerCount}, make([]int, *writerCount)
+	// The first rerun outlasts the timeout of its reservation, and needs renewals. They show that a timeout has another cause.
+	renewals := cluster.Storage[0].DelayAt("storage.reservation-renewed", 0)
 	var rerunCount atomic.Int64
 	var group errgroup.Group
 	for index := range *writerCount {
 		group.Go(func() error {
-			executionCount := 0
 			_, err := w.getClient(index).Run(t.Context(), w.name, options, func(_ context.Context, mount client.Mount) error {
 				path := filepath.Join(mount.Path, "counter")
 				content, err := os.ReadFile(path)
 				if err != nil {
 					return err
 				}
-				if executionCount++; executionCount == 2 && rerunCount.Add(1) == 1 {
+				if executionCounts[index]++; executionCounts[index] == 2 && rerunCount.Add(1) == 1 {
 					time.Sleep(reservation.Timeout * 3 / 2)
+					for deadline := time.Now().Add(testcluster.WaitTimeout); renewals.GetHitCount() < 5; time.Sleep(10 * time.Millisecond) {
+						if time.Now().After(deadline) {
+							return errors.New("the reservation is not renewed")
+						}
+					}
 				}
 				value, err := strconv.Atoi(strings.TrimSpace(string(content)))
 				if err != nil {
@@ -125,6 +151,7 @@ func TestRerunsOfACounterAreSerialized(t *testing.T) {
 	require.NoError(t, group.Wait())
 	require.Positive(t, rerunCount.Load())
 	require.Equal(t, fmt.Sprintln(*writerCount), w.readHead()["counter"])
+	requireTwoAttemptsEach(t, cluster, executionCounts...)
 }
 
 func TestPausedHolderDoesNotBlockOthers(t *testing.T) {
@@ -167,14 +194,14 @@ func startContendingWriters(w *workspace) (stop func()) {
 func TestStagedCommitAndRestoreSucceedUnderContention(t *testing.T) {
 	testcluster.RequireIntegration(t)
 	t.Parallel()
-	w := newWorkspace(t, testcluster.GetShared(t, ""), "touch log")
+	w := newWorkspace(t, startSingleLeaderCluster(t), "touch log")
 	r := w.mount(0, "mkdir d; seq -f d/%g 5000 | xargs touch; echo large >> log")
 	defer startContendingWriters(w)()
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
 	defer cancel()
 	result, err := r.client.Commit(ctx, r.Path, union)
 	require.NoError(t, err)
-	require.LessOrEqual(t, result.Attempts, 2)
+	requireTwoAttemptsEach(t, w.cluster, result.Attempts)
 
 	restored, err := r.client.Restore(ctx, w.name, 1, client.RestoreOptions{})
 	require.NoError(t, err)

@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -202,7 +203,7 @@ func TestConcurrentGitBranches(t *testing.T) {
 		}
 		return newShell(directory, script).Run()
 	})
-	requireConsecutive(t, results, len(results))
+	require.LessOrEqual(t, slices.Max(requireConsecutive(t, results)), len(results))
 	expected, attemptCount := []string{"main=first"}, 0
 	for index, result := range results {
 		expected = append(expected, fmt.Sprintf("run-%d=%d", index, index))

@@ -140,11 +140,11 @@ func TestConcurrentRunsOfToolsAllCommit(t *testing.T) {
 	testcluster.RequireIntegration(t)
 	requireTools(t, "git", "sqlite3", "python3")
 	t.Parallel()
-	w := newWorkspace(t, testcluster.GetShared(t, ""), createRepository+createDatabase("m.db"))
+	w := newWorkspace(t, startSingleLeaderCluster(t), createRepository+createDatabase("m.db"))
 	results := commitConcurrently(w, text, func(index int, directory string) error {
 		return newShell(directory, fmt.Sprintf("git status; python3 -c 'import module'; sqlite3 m.db 'SELECT * FROM t'; mkdir notes; echo 1 > notes/%d", index)).Run()
 	})
-	requireConsecutive(t, results, 2)
+	requireTwoAttemptsEach(t, w.cluster, requireConsecutive(t, results)...)
 	require.Equal(t, fmt.Sprintf("ok\n%d\n", *writerCount),
 		runShell(t, w.mount(0, "").Path, "git fsck --no-progress; sqlite3 m.db 'PRAGMA integrity_check'; ls notes | wc -l"))
 }
