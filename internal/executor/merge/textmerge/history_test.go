@@ -41,7 +41,7 @@ func hasEqualEdit(directory string) bool {
 	for _, side := range []string{"ours", "theirs"} {
 		command := exec.Command("git", "diff", "--no-index", "--no-indent-heuristic", "--unified=0", "base", side)
 		command.Dir = directory
-		output, _ := testcommand.LogErrors(t, command).Output() // It exits 1 if the files differ.
+		output, _ := command.Output() // It exits 1 if the files differ.
 		for _, text := range strings.Split(string(output), "\n@@ ")[1:] {
 			header, lines, _ := strings.Cut(text, "\n")
 			edit := strings.Fields(header)[0] + "\n" + strings.TrimSuffix(lines, "\n")
