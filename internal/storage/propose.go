@@ -28,9 +28,6 @@ const (
 	firstInternalOperation = 100
 	// A log entry with minCompressedChanges is compressed, because the leader's link carries it once for each follower. Its paths repeat.
 	minCompressedChanges = 64
-	// The bounds of the difference that accompanies the result of OpenMount.
-	maxCatchUpChanges     = 4096
-	maxCatchUpInlineBytes = 1 << 20
 )
 
 // Propose returns OutcomeUnknown if the command may be in the log. Any other error means that this call did not propose it.
@@ -86,6 +83,8 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 	}
 	if command.GetCommit() != nil {
 		_ = failpoint.Inject(context.WithoutCancel(ctx), "storage.commit-applied", command.GetRequestId()) // An applied command cannot fail.
+	} else if command.GetOpenMount() != nil {
+		_ = failpoint.Inject(ctx, "storage.mount-applied")
 	}
 	countResult(string(operation.Name()), result)
 	s.contention.addConflicts(command.GetCommit().GetWorkspaceId(), result.GetError().GetConflicts())
@@ -232,22 +231,4 @@ func (s *service) appendCommand(ctx context.Context, command *pb.Command) (*pb.R
 	default:
 		return nil, apierror.New(apierror.OutcomeUnknown, "%w", err)
 	}
-}
-
-// readCatchUp returns nil if the executor has to read the manifest itself.
-func (s *service) readCatchUp(request *pb.ProposeRequest, result *pb.Result) *pb.ManifestPage {
-	workspaceID := result.GetWorkspace().GetId()
-	if request.GetCachedGeneration() == 0 || string(request.GetCachedWorkspaceId()) != string(workspaceID) {
-		return nil
-	}
-	if request.GetCachedGeneration() == result.GetGeneration().GetGeneration() {
-		return &pb.ManifestPage{}
-	}
-	page, _ := queryState(s.replica, func(view *state.View) (*pb.ManifestPage, error) {
-		return view.UseDeltaCache(s.deltaCache).ReadSmallDifference(&pb.ReadManifestRequest{
-			WorkspaceId: workspaceID, FromGeneration: request.GetCachedGeneration(),
-			ToGeneration: result.GetGeneration().GetGeneration(), MaxInlineBytes: maxCatchUpInlineBytes,
-		}, maxCatchUpChanges)
-	})
-	return page
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/quillfern/snapws/internal/storage/admission"
 	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/internal/storage/gc"
+	"github.com/quillfern/snapws/internal/storage/linkpacer"
 	"github.com/quillfern/snapws/internal/storage/membership"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/reservation"
@@ -69,6 +70,7 @@ type service struct {
 	// unpacedClient is httpClient without the link pacer, for measurements of the link.
 	unpacedClient *http.Client
 	slowLeader    *slowleader.Monitor
+	pacer         *linkpacer.Pacer
 }
 
 func newService(config Config, self *identity.Identity, local *replica, packs *packstore.Store, httpClient *http.Client) *service {

@@ -135,7 +135,7 @@ func Run(ctx context.Context, config Config) error {
 		api.cells = cells
 	}
 	api.verifier, api.members = verify.New(local, packs, packClient), membership.New(raftGroup{local, api}, packs)
-	api.collector, api.unpacedClient = gc.New(local.nodeID, local, packClient, packs), unpacedClient
+	api.collector, api.unpacedClient, api.pacer = gc.New(local.nodeID, local, packClient, packs), unpacedClient, pacer
 
 	mux, holders := http.NewServeMux(), tracker.New()
 	path, handler := pbconnect.NewStorageServiceHandler(api, apierror.WithInterceptor(), transport.WithRequestChecks(),

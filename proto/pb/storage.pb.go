@@ -85,7 +85,9 @@ type ProposeRequest struct {
 	CachedWorkspaceId []byte `protobuf:"bytes,2,opt,name=cached_workspace_id,json=cachedWorkspaceId,proto3" json:"cached_workspace_id,omitempty"`
 	CachedGeneration  uint64 `protobuf:"varint,3,opt,name=cached_generation,json=cachedGeneration,proto3" json:"cached_generation,omitempty"`
 	// Do not apply the command. The result is the one that is recorded for it, or else a refusal with upload_expired, which is then recorded.
-	IsWithdrawal  bool `protobuf:"varint,4,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
+	IsWithdrawal bool `protobuf:"varint,4,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
+	// OpenMount: send catch_up only if it is very small, because another reply to this sender may carry the same changes.
+	LimitsCatchUp bool `protobuf:"varint,20,opt,name=limits_catch_up,json=limitsCatchUp,proto3" json:"limits_catch_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *ProposeRequest) GetCachedGeneration() uint64 {
 func (x *ProposeRequest) GetIsWithdrawal() bool {
 	if x != nil {
 		return x.IsWithdrawal
+	}
+	return false
+}
+
+func (x *ProposeRequest) GetLimitsCatchUp() bool {
+	if x != nil {
+		return x.LimitsCatchUp
 	}
 	return false
 }
@@ -2957,12 +2966,13 @@ var File_storage_proto protoreflect.FileDescriptor
 const file_storage_proto_rawDesc = "" +
 	"\n" +
 	"\rstorage.proto\x12\tsnapws.v1\x1a\x0eancestry.proto\x1a\n" +
-	"cell.proto\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\rcommand.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vquota.proto\x1a\vfiles.proto\x1a\vstate.proto\x1a\vusage.proto\x1a\vwatch.proto\"\xc0\x01\n" +
+	"cell.proto\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\rcommand.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vquota.proto\x1a\vfiles.proto\x1a\vstate.proto\x1a\vusage.proto\x1a\vwatch.proto\"\xe8\x01\n" +
 	"\x0eProposeRequest\x12,\n" +
 	"\acommand\x18\x01 \x01(\v2\x12.snapws.v1.CommandR\acommand\x12.\n" +
 	"\x13cached_workspace_id\x18\x02 \x01(\fR\x11cachedWorkspaceId\x12+\n" +
 	"\x11cached_generation\x18\x03 \x01(\x04R\x10cachedGeneration\x12#\n" +
-	"\ris_withdrawal\x18\x04 \x01(\bR\fisWithdrawal\"\x81\x02\n" +
+	"\ris_withdrawal\x18\x04 \x01(\bR\fisWithdrawal\x12&\n" +
+	"\x0flimits_catch_up\x18\x14 \x01(\bR\rlimitsCatchUp\"\x81\x02\n" +
 	"\x0fProposeResponse\x12)\n" +
 	"\x06result\x18\x01 \x01(\v2\x11.snapws.v1.ResultR\x06result\x122\n" +
 	"\bcatch_up\x18\x02 \x01(\v2\x17.snapws.v1.ManifestPageR\acatchUp\x126\n" +

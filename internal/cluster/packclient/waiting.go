@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// WaitingReadHeader marks a request that a run waits for. A node neither paces it nor queues it behind bulk reads.
+	// WaitingReadHeader marks a request that a run waits for. A node does not queue it behind bulk reads, and gives it most of a saturated link.
 	WaitingReadHeader = "Snapws-Waiting-Read"
 	// Each ExtractParameter of a request for one frame is "OFFSET-LENGTH" of a part of the decoded frame. A node that
 	// knows it sends only those parts, and sets ExtractedHeader. One of an earlier release sends the frame.

@@ -18,6 +18,7 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/health"
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/platform/keyedsemaphore"
 	"github.com/quillfern/snapws/internal/platform/retry"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
@@ -56,6 +57,8 @@ type Client struct {
 	onOtherCells      func([]*pb.Membership)
 	health            *health.Tracker
 	changePolls       singleflight.Group
+	// fullCatchUps admits one OpenMount of each workspace, by ID, to ask for a large difference.
+	fullCatchUps *keyedsemaphore.Semaphore[string]
 
 	mutex      sync.Mutex
 	membership *pb.Membership
@@ -85,7 +88,7 @@ func New(self *identity.Identity, httpClient *http.Client) (*Client, error) {
 // NewWithOptions is New with more sources of addresses.
 func NewWithOptions(self *identity.Identity, httpClient *http.Client, options Options) (*Client, error) {
 	client := &Client{self: self, httpClient: httpClient, dataDirectory: options.DataDirectory, leader: leaderGuess{changed: make(chan struct{})}}
-	client.sender.httpClient = httpClient
+	client.sender.httpClient, client.fullCatchUps = httpClient, keyedsemaphore.New[string](1)
 	client.health, client.mounts, client.heartbeat = health.NewTracker(nil), newMountThrottle(), newHeartbeat()
 	client.identityDirectory, client.onOtherCells = cmp.Or(options.IdentityDirectory, self.Directory), options.OnOtherCells
 	if err := client.loadMembership(options); err != nil {

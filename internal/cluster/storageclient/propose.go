@@ -29,13 +29,20 @@ func (c *Client) NewCommand() *pb.Command {
 	return &pb.Command{RequestId: id.New[id.Request]().Bytes(), IssuedClock: c.clock}
 }
 
-// Propose sends a command to the leader until it has a result.
+// Propose sends a command to the leader until it has a result. It sets request.LimitsCatchUp.
 //
 // A refusal returns both the response and its error. Without a response, the error is
 // OutcomeUnknown if an attempt of this call may have been proposed; any other code
 // means that this call proposed nothing.
 func (c *Client) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.ProposeResponse, error) {
 	mayBeProposed, isPipelined, timeout := false, false, firstProposeTimeout
+	// Concurrent mounts of a workspace lack the same changes, and a repeat's first reply may still be in transit.
+	if request.GetCachedGeneration() != 0 {
+		release, isFirst := c.fullCatchUps.TryAcquire(string(request.GetCachedWorkspaceId()), 1)
+		if request.LimitsCatchUp = !isFirst; isFirst {
+			defer release()
+		}
+	}
 	attempt := func(ctx context.Context, api pbconnect.StorageServiceClient) (_ *pb.ProposeResponse, attemptErr error) {
 		if open := request.GetCommand().GetOpenMount(); open != nil {
 			finish, err := c.mounts.admitAttempt(ctx, manifest.GetNamespace(open.GetWorkspace()))
@@ -43,6 +50,7 @@ func (c *Client) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.P
 				return nil, err
 			}
 			defer func() { finish(attemptErr) }()
+			request.LimitsCatchUp = request.LimitsCatchUp || mayBeProposed
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()

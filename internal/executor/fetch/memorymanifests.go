@@ -12,6 +12,7 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/keyedsemaphore"
 	"github.com/quillfern/snapws/internal/platform/memorylimit"
 	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
@@ -33,6 +34,8 @@ type MemoryManifests struct {
 	trees    *ttlcache.Cache[id.Workspace, generationTree]
 	// loadingBytes bounds the manifests that are being read whole.
 	loadingBytes *semaphore.Weighted
+	// readSlots admits one call of each workspace to the network, so that the others find a manifest near theirs.
+	readSlots *keyedsemaphore.Semaphore[id.Workspace]
 }
 
 type generationTree struct {
@@ -47,7 +50,8 @@ func estimateMemoryBytes(entryCount, totalBytes int64) int64 {
 // NewMemoryManifests returns an empty MemoryManifests.
 func NewMemoryManifests(cells *cellclient.Set) *MemoryManifests {
 	maxBytes := memorylimit.GetBudget(5, 64<<20, 1<<30)
-	return &MemoryManifests{cells: cells, maxBytes: maxBytes, loadingBytes: semaphore.NewWeighted(maxBytes), trees: ttlcache.New(
+	readSlots := keyedsemaphore.New[id.Workspace](1)
+	return &MemoryManifests{cells: cells, maxBytes: maxBytes, loadingBytes: semaphore.NewWeighted(maxBytes), readSlots: readSlots, trees: ttlcache.New(
 		ttlcache.WithTTL[id.Workspace, generationTree](memoryManifestTTL), ttlcache.WithDisableTouchOnHit[id.Workspace, generationTree](),
 		ttlcache.WithMaxCost(uint64(maxBytes), func(item ttlcache.CostItem[id.Workspace, generationTree]) uint64 {
 			return uint64(estimateMemoryBytes(int64(item.Value.tree.Len()), item.Value.tree.TotalBytes()))
@@ -86,6 +90,14 @@ func (m *MemoryManifests) ReadTree(ctx context.Context, request Request) (manife
 		return manifest.Tree{}, err
 	}
 	retained := m.getRetained(request.WorkspaceID)
+	if needsRead(request, retained) {
+		release, err := m.readSlots.Acquire(ctx, request.WorkspaceID, 1)
+		if err != nil {
+			return manifest.Tree{}, err
+		}
+		defer release()
+		retained = m.getRetained(request.WorkspaceID)
+	}
 	tree, err := updateTree(ctx, cell.Storage, request, retained)
 	if err != nil {
 		tree, err = m.readWholeTree(ctx, cell.Storage, request)
@@ -98,6 +110,12 @@ func (m *MemoryManifests) ReadTree(ctx context.Context, request Request) (manife
 	}
 	m.trees.Set(request.WorkspaceID, generationTree{request.Generation, tree}, ttlcache.DefaultTTL)
 	return tree, nil
+}
+
+// needsRead reports whether request and base together lack a part of the manifest.
+func needsRead(request Request, base generationTree) bool {
+	hasDifference := request.CatchUp != nil && (request.CatchUpFrom == 0 || request.CatchUpFrom == base.generation)
+	return base.generation != request.Generation && !hasDifference
 }
 
 // updateTree fails if base is missing, was collected, or belongs to a history that storage has lost.
@@ -132,10 +150,6 @@ func (m *MemoryManifests) readWholeTree(ctx context.Context, storage *storagecli
 		return manifest.Tree{}, err
 	}
 	defer m.loadingBytes.Release(byteCount)
-	// Another call may have read it meanwhile.
-	if retained := m.getRetained(request.WorkspaceID); retained.generation == request.Generation && request.checkTree(retained.tree) == nil {
-		return retained.tree, nil
-	}
 	tree, _, err := storage.ReadTree(ctx, storageclient.TreeRequest{
 		WorkspaceID: request.WorkspaceID, Generation: request.Generation, MinIndex: request.MinIndex, EntryCount: request.EntryCount, DigestKey: request.DigestKey,
 	})

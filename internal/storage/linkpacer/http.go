@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"slices"
+	"strings"
 
 	"github.com/quillfern/snapws/internal/cluster/packclient"
 )
@@ -43,10 +44,20 @@ func (p *Pacer) WrapHandler(next http.Handler) http.Handler {
 		if ctx := request.Context(); p.streams.hasStreams.Load() && request.Header.Get("Upgrade") == "" {
 			request = request.WithContext(ctx)
 			request.Body = p.wrapBody(ctx, &p.ingress, request.Body, request.ContentLength)
-			writer = &pacedWriter{writer, transfer{ctx: ctx, pacer: p, direction: &p.egress, isExempt: request.Header.Get(packclient.WaitingReadHeader) != ""}}
+			writer = &pacedWriter{writer, transfer{ctx: ctx, pacer: p, direction: &p.egress, class: classifyResponse(request)}}
 		}
 		next.ServeHTTP(writer, request)
 	})
+}
+
+func classifyResponse(request *http.Request) class {
+	switch {
+	case request.Header.Get(packclient.WaitingReadHeader) != "":
+		return waitingReadClass
+	case strings.HasPrefix(request.URL.Path, packclient.ShardPathPrefix):
+		return bulkClass
+	}
+	return callClass
 }
 
 func (p *Pacer) wrapBody(ctx context.Context, d *direction, body io.ReadCloser, contentLength int64) io.ReadCloser {

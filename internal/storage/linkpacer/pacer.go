@@ -23,8 +23,9 @@ const (
 	idleTicks = 50
 
 	// The rates are in bytes a second, and apply to each direction.
-	initialRate = 32 << 20
-	minRate     = 4 << 20
+	initialRate    = 32 << 20
+	minRate        = 4 << 20
+	pausedCallRate = 1 << 20
 	// congestedDecay bounds the reduction from one pause to the next. A pause can be due to the
 	// links of the peers, and halving each time would leave an uncongested node at minRate.
 	congestedDecay = 0.9
@@ -35,7 +36,22 @@ const (
 
 	pieceBytes    = 64 << 10
 	minBurstBytes = 8 * pieceBytes
+	// The first freeEgressBytes of a body count but never wait, so results and errors keep their latency.
+	freeEgressBytes = 4 << 10
 )
+
+// A class of transfers gets a share of the rate in proportion to its waiterCounts, so none starves another.
+type class int
+
+const (
+	// callClass has the first piece of each body that is no shard. A pause only slows it to pausedCallRate.
+	callClass class = iota
+	// waitingReadClass has the responses to reads that a run waits for.
+	waitingReadClass
+	bulkClass
+)
+
+var waiterCounts = [...]int64{callClass: 4, waitingReadClass: 4, bulkClass: 1}
 
 var (
 	rateGauge = metrics.Factory.NewGauge(prometheus.GaugeOpts{
@@ -59,10 +75,12 @@ type Pacer struct {
 }
 
 type direction struct {
-	// waiterSlot admits one waiter to the limiter at a time, so that a new rate or a pause applies to all others.
-	waiterSlot *semaphore.Weighted
-	limiter    *rate.Limiter
-	byteCount  atomic.Int64
+	// waiterSlots admits few waiters of each class to the limiter, so that a new rate or a pause applies to all others.
+	waiterSlots [len(waiterCounts)]*semaphore.Weighted
+	// freeBytes of each body never wait.
+	freeBytes                  int
+	limiter, pausedCallLimiter *rate.Limiter
+	byteCount                  atomic.Int64
 	// throughput is a moving average. It is used only by Run.
 	throughput float64
 }
@@ -71,8 +89,13 @@ type direction struct {
 func New() *Pacer {
 	p := &Pacer{wakeup: make(chan struct{}, 1)}
 	for _, d := range []*direction{&p.egress, &p.ingress} {
-		d.waiterSlot, d.limiter = semaphore.NewWeighted(1), rate.NewLimiter(initialRate, minBurstBytes)
+		d.limiter, d.pausedCallLimiter = rate.NewLimiter(initialRate, minBurstBytes), rate.NewLimiter(pausedCallRate, 4*pieceBytes)
+		for index, count := range waiterCounts {
+			d.waiterSlots[index] = semaphore.NewWeighted(count)
+		}
 	}
+	// The first piece of a received body has crossed the link before it is read.
+	p.egress.freeBytes, p.ingress.freeBytes = freeEgressBytes, pieceBytes
 	return p
 }
 
@@ -126,33 +149,57 @@ func (p *Pacer) adjustRate(isCongested bool, elapsed time.Duration) (throughput 
 	return throughput
 }
 
+func (p *Pacer) startTicks() {
+	select {
+	case p.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// TryReserveEgress admits bytes that cannot wait and need not be sent. It refuses them while other transfers wait or are paused.
+func (p *Pacer) TryReserveEgress(byteCount int) bool {
+	if byteCount <= freeEgressBytes || !p.streams.hasStreams.Load() {
+		return true
+	} else if p.isPaused.Load() || p.egress.limiter.Tokens() <= 0 {
+		return false
+	}
+	p.startTicks()
+	p.egress.byteCount.Add(int64(byteCount))
+	for ; byteCount > 0; byteCount -= minBurstBytes {
+		p.egress.limiter.ReserveN(time.Now(), min(byteCount, minBurstBytes))
+	}
+	return true
+}
+
 // transfer is one request's or response's body.
 type transfer struct {
 	ctx       context.Context
 	pacer     *Pacer
 	direction *direction
+	class     class
 	byteCount int
-	// isExempt is set for the response to a read that a run waits for. It is at most one frame.
-	isExempt bool
 }
 
-// waitForPiece takes at most pieceBytes. The first piece counts but never waits, so small requests keep their latency.
+// waitForPiece takes at most pieceBytes.
 func (t *transfer) waitForPiece(byteCount int) error {
 	d := t.direction
-	select {
-	case t.pacer.wakeup <- struct{}{}:
-	default:
-	}
+	t.pacer.startTicks()
 	defer d.byteCount.Add(int64(byteCount))
-	if t.byteCount += byteCount; t.byteCount <= pieceBytes || t.isExempt {
+	if t.byteCount += byteCount; t.byteCount <= d.freeBytes {
 		d.limiter.AllowN(time.Now(), byteCount)
 		return nil
 	}
-	if err := d.waiterSlot.Acquire(t.ctx, 1); err != nil {
+	if t.class == callClass && t.byteCount > pieceBytes {
+		t.class = bulkClass
+	}
+	if err := d.waiterSlots[t.class].Acquire(t.ctx, 1); err != nil {
 		return err
 	}
-	defer d.waiterSlot.Release(1)
+	defer d.waiterSlots[t.class].Release(1)
 	for t.pacer.isPaused.Load() && t.ctx.Err() == nil {
+		if t.class == callClass && d.pausedCallLimiter.AllowN(time.Now(), byteCount) {
+			return nil
+		}
 		time.Sleep(tickInterval / 4)
 	}
 	return d.limiter.WaitN(t.ctx, byteCount)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/cluster/packclient"
 )
 
 // simulatedLink is a FIFO queue without a bound, in virtual time.
@@ -112,6 +115,80 @@ func TestDelayThatAPauseDoesNotShortenStopsNoTransfer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// linkWriter sends a response over a simulatedLink.
+type linkWriter struct {
+	http.ResponseWriter
+	link      *simulatedLink
+	sentBytes *atomic.Int64
+}
+
+func (w linkWriter) Write(data []byte) (int, error) {
+	w.link.enqueue(len(data))
+	w.sentBytes.Add(int64(len(data)))
+	return len(data), nil
+}
+
+func TestSmallResponsesOfEveryClassArePaced(t *testing.T) {
+	const duration, responseBytes, readerCount = 10 * time.Second, 60 << 10, 32
+	newRequest := func(path string, isWaiting bool) *http.Request {
+		request := httptest.NewRequest(http.MethodGet, path, nil)
+		if isWaiting {
+			request.Header.Set(packclient.WaitingReadHeader, "1")
+		}
+		return request
+	}
+	call, waiting, bulk := newRequest("/call", false), newRequest(packclient.ShardPathPrefix, true), newRequest(packclient.ShardPathPrefix, false)
+	// measureShares returns each request's share of the bytes sent. Its readers repeat it as fast as the pacer allows, within a limit far above the link's.
+	measureShares := func(t *testing.T, requests ...*http.Request) (shares []float64) {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			pacer, link, response := New(), &simulatedLink{bytesPerSecond: 25e6}, make([]byte, responseBytes)
+			var group sync.WaitGroup
+			group.Go(func() { assert.NoError(t, pacer.Run(ctx)) })
+			group.Go(func() { link.sendHeartbeats(ctx, pacer, false) })
+			synctest.Wait()
+			handler := pacer.WrapHandler(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(response) }))
+			sentBytes := make([]atomic.Int64, len(requests))
+			for index := range readerCount * len(requests) {
+				group.Go(func() {
+					for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+						handler.ServeHTTP(linkWriter{nil, link, &sentBytes[index/readerCount]}, requests[index/readerCount].WithContext(ctx))
+					}
+				})
+			}
+			group.Wait()
+			t.Logf("longest queue %s, %d bytes", link.maxDelay, link.sentBytes)
+			require.Less(t, link.maxDelay, 300*time.Millisecond, "the election timeout is 400 ms")
+			for index := range sentBytes {
+				shares = append(shares, float64(sentBytes[index].Load())/float64(link.sentBytes))
+			}
+		})
+		return shares
+	}
+	measureShares(t, call)
+	measureShares(t, bulk)
+	shares := measureShares(t, waiting, bulk)
+	require.Greater(t, shares[0], 0.7)
+	require.Greater(t, shares[1], 0.1)
+}
+
+func TestOptionalBytesAreRefusedOnASaturatedLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := New()
+		require.True(t, pacer.TryReserveEgress(2*initialRate), "loopback is not paced")
+		pacer.streams.hasStreams.Store(true)
+		require.True(t, pacer.TryReserveEgress(initialRate))
+		require.False(t, pacer.TryReserveEgress(freeEgressBytes+1))
+		require.True(t, pacer.TryReserveEgress(freeEgressBytes))
+		time.Sleep(time.Second)
+		pacer.isPaused.Store(true)
+		require.False(t, pacer.TryReserveEgress(freeEgressBytes+1))
+		pacer.isPaused.Store(false)
+		require.True(t, pacer.TryReserveEgress(freeEgressBytes+1))
+	})
 }
 
 func TestPauseHoldsOnlyLargeBodies(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/session"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/keyedsemaphore"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -33,6 +35,8 @@ const (
 	purgePollInterval = 4 * time.Second
 	// startSpread staggers the periodic calls of the executors.
 	startSpread = 5 * time.Second
+	// maxCachedGenerations stands for the manifests that the open mounts of a workspace retain.
+	maxCachedGenerations = 64
 )
 
 type storageAPI = pbconnect.StorageServiceClient
@@ -49,10 +53,12 @@ type executor struct {
 	// announcer is nil without Config.HasTracker.
 	announcer  *announcer
 	background sync.WaitGroup
+	// manifestSlots admits one read of a difference for each workspace index, as in a real executor.
+	manifestSlots *keyedsemaphore.Semaphore[int]
 
 	mutex sync.Mutex
-	// cachedGenerations is by workspace index.
-	cachedGenerations map[int]uint64
+	// cachedGenerations is by workspace index. Each list is sorted, and has the newest maxCachedGenerations.
+	cachedGenerations map[int][]uint64
 }
 
 func (b *benchmark) startExecutors(ctx context.Context) error {
@@ -82,7 +88,8 @@ func startExecutor(ctx context.Context, identityDirectory string, cell int, hasT
 	if err != nil {
 		return nil, err
 	}
-	e := &executor{name: self.Name, httpClient: transport.NewClient(self, identity.Storage), cachedGenerations: map[int]uint64{}}
+	e := &executor{name: self.Name, httpClient: transport.NewClient(self, identity.Storage), cachedGenerations: map[int][]uint64{}}
+	e.manifestSlots = keyedsemaphore.New[int](1)
 	if e.cells, err = cellclient.Open(self, e.httpClient, cellclient.Options{}); err != nil {
 		return nil, err
 	} else if cell >= len(e.cells.List()) {
@@ -153,16 +160,27 @@ func (e *executor) submit(ctx context.Context, command *pb.Command) (*pb.Result,
 	return response.GetResult(), err
 }
 
-func (e *executor) getCachedGeneration(workspaceIndex int) uint64 {
+// getCachedGeneration returns the newest cached generation up to maxGeneration, or 0.
+func (e *executor) getCachedGeneration(workspaceIndex int, maxGeneration uint64) uint64 {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.cachedGenerations[workspaceIndex]
+	for _, generation := range slices.Backward(e.cachedGenerations[workspaceIndex]) {
+		if generation <= maxGeneration {
+			return generation
+		}
+	}
+	return 0
 }
 
 func (e *executor) cacheGeneration(workspaceIndex int, workspaceID id.Workspace, generation uint64) {
 	e.mutex.Lock()
-	isNew := generation > e.cachedGenerations[workspaceIndex]
-	e.cachedGenerations[workspaceIndex] = max(generation, e.cachedGenerations[workspaceIndex])
+	generations := e.cachedGenerations[workspaceIndex]
+	index, isCached := slices.BinarySearch(generations, generation)
+	isNew := index == len(generations)
+	if !isCached {
+		generations = slices.Insert(generations, index, generation)
+		e.cachedGenerations[workspaceIndex] = generations[max(len(generations)-maxCachedGenerations, 0):]
+	}
 	e.mutex.Unlock()
 	if isNew && e.announcer != nil {
 		e.announcer.addHolding(workspaceID, generation)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -72,7 +73,7 @@ func (r *run) close() { r.executor.session.CloseMount(r.mountID) }
 // startRun mounts the run's workspace, and reads the difference from the executor's cached generation. Each executor starts with the first one.
 func (b *benchmark) startRun(ctx context.Context, r *run) (differenceRowCount int, _ error) {
 	model, name := &b.workspaces[r.workspaceIndex], b.getWorkspaceName(r.workspaceIndex)
-	cachedGeneration := cmp.Or(r.executor.getCachedGeneration(r.workspaceIndex), model.firstGeneration)
+	cachedGeneration := cmp.Or(r.executor.getCachedGeneration(r.workspaceIndex, math.MaxUint64), model.firstGeneration)
 	acknowledgedGeneration := model.getAcknowledgedGeneration()
 	r.workspaceID = b.getWorkspaceID(r.workspaceIndex)
 	response, err := r.openMount(ctx, name, cachedGeneration)
@@ -83,6 +84,15 @@ func (b *benchmark) startRun(ctx context.Context, r *run) (differenceRowCount in
 		b.violations.add("workspace %s: a mount got generation %d after generation %d was acknowledged", name, r.generation, acknowledgedGeneration)
 	}
 	page := response.GetCatchUp()
+	if page == nil && r.generation != cachedGeneration {
+		release, err := r.executor.manifestSlots.Acquire(ctx, r.workspaceIndex, 1)
+		if err != nil {
+			r.close()
+			return 0, err
+		}
+		defer release()
+		cachedGeneration = max(cachedGeneration, r.executor.getCachedGeneration(r.workspaceIndex, r.generation))
+	}
 	if page == nil && r.generation != cachedGeneration {
 		if page, err = r.executor.storage.ReadManifest(ctx, &pb.ReadManifestRequest{
 			MinIndex: response.GetResult().GetIndex(), WorkspaceId: r.workspaceID.Bytes(), FromGeneration: cachedGeneration, ToGeneration: r.generation,
