@@ -46,7 +46,7 @@ func (s State) reportOutcome(inspection Inspected) (State, []Effect) {
 	}
 	response, first := proto.CloneOf(s.outcome.GetResponse()), &pb.CommitRequest{RequestKey: s.outcome.GetRequestKey(), ToFork: s.outcome.GetToFork()}
 	if key != "" && first.GetToFork() == "" {
-		first.Paths = request.GetPaths() // The key says that they are the same.
+		first.Paths = request.GetPaths() // With the same key, other paths are an error and not another request.
 	}
 	isOther := key != "" && key != first.GetRequestKey() || isOtherRequest(request, first)
 	isCaptureImpossible := inspection.CaptureErr != nil && !apierror.From(inspection.CaptureErr).Code.IsRetryable()
@@ -58,6 +58,8 @@ func (s State) reportOutcome(inspection Inspected) (State, []Effect) {
 	case key != "" && s.outcome.GetPreconditions() != nil && !hasPreconditionsOf(s.outcome.GetPreconditions(), request):
 		err := apierror.New(apierror.InvalidArgument, "request ID %q was used for a commit with other preconditions", key)
 		return s.endCall(Reply{Err: addOutcome(err, s.outcome)})
+	case key != "" && hasOtherPaths(request, s.outcome):
+		return s.endCall(Reply{Err: addOutcome(apierror.New(apierror.InvalidArgument, "request ID %q was used for a commit of other paths", key), s.outcome)})
 	case key != "":
 		response.Replayed = true
 	case s.phase == Applied && isWholeAnswer(s.outcome):

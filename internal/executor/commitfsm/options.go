@@ -31,6 +31,15 @@ func hasPreconditionsOf(request, other *pb.CommitRequest) bool {
 	return (request.GetRequireHead() || !other.GetRequireHead()) && !slices.ContainsFunc(other.GetRequireUnchanged(), isMissing)
 }
 
+// hasOtherPaths reports whether request selects a path that the commit of outcome did not. A commit of all paths covers any.
+func hasOtherPaths(request *pb.CommitRequest, outcome *pb.CommitOutcome) bool {
+	isSelected := map[string]bool{}
+	for _, path := range outcome.GetPaths() {
+		isSelected[string(path)] = true
+	}
+	return len(isSelected) > 0 && slices.ContainsFunc(request.GetPaths(), func(path []byte) bool { return !isSelected[string(path)] })
+}
+
 // isOtherRequest reports whether request has an option that contradicts first.
 func isOtherRequest(request, first *pb.CommitRequest) bool {
 	key, firstKey, paths := request.GetRequestKey(), first.GetRequestKey(), request.GetPaths()
@@ -66,6 +75,11 @@ func inheritOptions(request, first *pb.CommitRequest) *pb.CommitRequest {
 	joined := JoinPreconditions(request, first)
 	merged.RequireHead, merged.RequireUnchanged = joined.GetRequireHead(), joined.GetRequireUnchanged()
 	return merged
+}
+
+// InheritRequest returns request as a mount with the open request first would execute it. It reports false if their keys or paths contradict.
+func InheritRequest(request, first *pb.CommitRequest) (*pb.CommitRequest, bool) {
+	return inheritOptions(request, first), !isOtherRequest(request, first)
 }
 
 // Preconditions are those of a request or of a run.

@@ -219,7 +219,7 @@ func (s *Service) mergeCheckpoint(ctx context.Context, request *pb.MergeRequest)
 	}
 	defer c.close()
 	response, err := s.mergeProposal(ctx, request, c.Proposal)
-	if err == nil && c.IsRemovedByMerge() && !request.GetDryRun() && len(request.GetOptions().GetPaths()) == 0 {
+	if err == nil && c.IsRemovedByMerge(response) && !request.GetDryRun() && len(request.GetOptions().GetPaths()) == 0 {
 		deletion := &pb.DeleteCheckpointRequest{Checkpoint: request.GetCheckpoint()}
 		if _, err := s.DeleteCheckpoint(ctx, deletion); err != nil && !apierror.HasCode(err, apierror.NotFound) {
 			slog.Warn("a merged proposal stays until it is deleted", "checkpoint", request.GetCheckpoint(), "error", err)

@@ -11,7 +11,6 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/executor/changeset"
-	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/upload"
@@ -87,6 +86,15 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 	if c.changes, c.skipped, c.private, err = l.findCommittedChanges(ctx, capture); err != nil {
 		return nil, err
 	}
+	if response, err = c.saveChanges(ctx); err != nil {
+		return c.resolveRejection(ctx, err)
+	}
+	return response, nil
+}
+
+// saveChanges plans and sends the commit. Its caller checks and explains each error.
+func (c *commit) saveChanges(ctx context.Context) (response *pb.CommitResponse, err error) {
+	l, request, capture := c.CommitState, c.request, c.capture
 	if !request.GetAcceptStaleReads() {
 		if c.reads, err = changeset.NewTrackedReads(l.readTrackedReads()); err != nil {
 			return nil, err
@@ -96,7 +104,7 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 	if err := c.resolveReplayedChanges(ctx); err != nil {
 		return nil, err
 	}
-	if err := c.checkPrivateConflicts(ctx); err != nil {
+	if err := c.checkPrivateConflicts(); err != nil {
 		return nil, err
 	}
 	if err := c.checkMoves(ctx); err != nil {
@@ -109,9 +117,6 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 		return nil, err
 	}
 	if err := l.repairCapturedChunks(ctx, capture); err != nil {
-		return nil, err
-	}
-	if err := c.checkPreconditionsWithoutChanges(ctx); err != nil {
 		return nil, err
 	}
 	if len(c.changes) == 0 && len(c.times.touches) == 0 {
@@ -145,12 +150,12 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 	} else if !c.mayMerge() {
 		response, err = c.attempt(ctx, c.newVerbatimProposal(), request.GetReservationId())
 	} else {
-		response, err = c.mergeOrReplay(ctx)
+		response, err = c.mergeUntilAccepted(ctx)
 	}
 	if apierror.HasCode(err, apierror.Conflict) {
 		l.conflictGlobs.recordConflicts(l.workspaceID.Bytes(), apierror.From(err).Conflicts, c.scopes)
 	}
-	return response, l.explainRefusal(c.annotateMoveConflict(err))
+	return response, c.annotateMoveConflict(err)
 }
 
 // addDivergedParents writes again each skipped directory that gains an entry, because storage may not have it.
@@ -288,7 +293,7 @@ func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []
 		Author: c.request.GetAuthor(), Message: c.request.GetMessage(), ReservationId: selectReservationID(payload, reservationID),
 		OutputInputs: c.times.outputInputs, RemovedOutputs: c.times.removedOutputs, HeldReservationId: c.record.GetReservationId(),
 		ChangeSetIds: c.GetCopyGroups().GetIds(), CopyEpoch: c.getCopyEpoch(), RebasedGeneration: c.GetRebased().GetGeneration(),
-		Provisional: c.request.GetProvisional() || len(c.changes) == 0 || c.mayMerge() || len(c.readPreconditions) > 0,
+		Provisional: c.request.GetProvisional() || c.mayMerge() || len(c.readPreconditions) > 0,
 		Subject:     access.GetSubject(ctx), ForkMerge: c.proposal.getForkMerge(),
 	}}
 	if c.record.GetWorkspace().GetForkSource() != nil {
@@ -336,39 +341,9 @@ func (c *commit) buildSavedTree() manifest.Tree {
 
 func (c *commit) newResponse(p *proposal) *pb.CommitResponse {
 	return &pb.CommitResponse{
-		Workspace: c.record.GetWorkspace().GetName(), Generation: max(c.state.GetLastGeneration(), uint64(c.GetShownGeneration())),
-		GenerationId: c.getNewestGenerationID(),
-		Attempts:     c.attemptCount, Skipped: slices.Concat(c.skipped, p.skipped),
+		Workspace: c.record.GetWorkspace().GetName(), Generation: c.getNewestGeneration(), GenerationId: c.getNewestGenerationID(),
+		Attempts: c.attemptCount, Skipped: slices.Concat(c.skipped, p.skipped),
 	}
-}
-
-// finishUnchanged ends a commit that has nothing to write.
-func (c *commit) finishUnchanged(ctx context.Context, p *proposal) (*pb.CommitResponse, error) {
-	if !c.mayBeRepeat() {
-		if err := c.validateReads(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if err := c.capture.WaitForFlush(ctx); err != nil {
-		return nil, err
-	}
-	key, response := c.request.GetRequestKey(), c.newResponse(p)
-	if key != "" && !c.record.GetReadOnly() {
-		earlier, err := c.claimRequestKey(ctx, c.request, response.GetGeneration())
-		if err != nil {
-			return nil, c.explainRefusal(err)
-		} else if earlier != nil {
-			return c.newReplayedResponse(earlier), nil
-		}
-	}
-	if key == "" && len(c.changes) == 0 {
-		return response, nil
-	}
-	savedPaths := slices.Collect(c.addDirectoryIDs(p.savedPaths))
-	duplicates := removeCoveredPaths(c.protocol.Duplicates(), func(path string) bool { _, isSaved := c.changes.Find(path); return isSaved })
-	update := mountstore.Update{State: c.state, SavedPaths: savedPaths, RequestKey: key, Response: response}
-	// The sync that closes a request with a key covers this write.
-	return response, c.updateProtocol(c.protocol.WithDuplicates(duplicates), update, mountstore.Durability(key == ""))
 }
 
 // lookUpRequest returns the result that storage recorded under the command's request key, or nil. A refusal is an error.

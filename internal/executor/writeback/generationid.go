@@ -40,15 +40,23 @@ func CheckGenerationID(generation *pb.GenerationInfo, expectedID []byte) error {
 	return nil
 }
 
-// addGenerationID gives response the ID of generation, if that is the response's generation.
+// addGenerationID gives response the ID of its generation, if that is generation or the mount's newest.
+// The result of a commit without changes has only a number.
 func (l *CommitState) addGenerationID(response *pb.CommitResponse, generation *pb.GenerationInfo) *pb.CommitResponse {
-	if response != nil && response.GetGeneration() == generation.GetGeneration() {
-		response.GenerationId = ComputeGenerationID(generation)
+	if generationID := ComputeGenerationID(generation); response.GetGeneration() == generation.GetGeneration() && generationID != nil {
+		response.GenerationId = generationID
+	} else if response.GetGeneration() == l.getNewestGeneration() {
+		response.GenerationId = l.getNewestGenerationID()
 	}
 	return response
 }
 
-// getNewestGenerationID returns the ID of the newest generation that the mount has shown or committed. Release 53cc2b5 stored none.
+// getNewestGeneration returns the newest generation that the mount has shown or committed.
+func (l *CommitState) getNewestGeneration() uint64 {
+	return max(l.state.GetLastGeneration(), uint64(l.GetShownGeneration()))
+}
+
+// getNewestGenerationID returns the ID of getNewestGeneration. Release 53cc2b5 stored none.
 func (l *CommitState) getNewestGenerationID() []byte {
 	return commitfsm.GetNewestGeneration(l.record, l.state, nil).ID
 }

@@ -74,12 +74,9 @@ func (l *CommitState) findSavedTouches(ctx context.Context, capture *snapshot.Ca
 }
 
 // checkPrivateConflicts refuses a commit that would move the workspace's branch without a checkout of its new commit.
-func (c *commit) checkPrivateConflicts(ctx context.Context) error {
+func (c *commit) checkPrivateConflicts() error {
 	if len(c.private.Conflicts) == 0 {
 		return nil
-	}
-	if first, err := c.lookUpFirstResult(ctx); first != nil || err != nil { // Storage replays that result.
-		return err
 	}
 	refusal := &apierror.Error{Code: apierror.Conflict}
 	for _, path := range sortKeys(c.private.Conflicts) {

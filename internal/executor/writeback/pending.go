@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"maps"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -118,6 +119,10 @@ func (o *operation) convertResult(result *pb.Result) commitfsm.Event {
 	case result.GetReplayed():
 		// Another request used the key first, so this mount's changes are still unsaved.
 		applied.Response = o.newReplayedResponse(result)
+		if o.isTransient && o.proposal.getForkMerge() == nil { // The repeat has the same changes, and so leaves out the same.
+			applied.Response.Skipped = slices.Concat(pending.GetResponse().GetSkipped(), listYieldedTimes(result))
+			applyResult(pending.GetSavedPaths(), result, applied.Response)
+		}
 		applied.Duplicates, err = o.addSuperseding(applied.Response)
 	default:
 		if o.accepted, err = o.saveAcceptedPaths(result, applied.Response); err == nil {

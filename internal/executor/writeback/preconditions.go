@@ -7,9 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/commitfsm"
 	"github.com/quillfern/snapws/internal/executor/merge"
@@ -75,23 +72,6 @@ func (c *commit) addPreconditions(ctx context.Context) error {
 func (c *commit) mayBeRepeat() bool {
 	outcome := c.protocol.Outcome()
 	return outcome != nil && c.request.GetRequestKey() == "" && !commitfsm.HasNewPreconditions(c.request, outcome, c.record.GetRunPreconditions())
-}
-
-// checkPreconditionsWithoutChanges has storage judge the preconditions of a commit that has no change of content.
-func (c *commit) checkPreconditionsWithoutChanges(ctx context.Context) error {
-	if len(c.changes) > 0 || c.mayBeRepeat() || len(c.confirmedScopes) == 0 && len(c.request.GetRequireUnchanged()) == 0 && !c.request.GetRequireHead() {
-		return nil
-	}
-	judged := *c
-	if c.record.GetReadOnly() { // Its conflict must not use up the key of a writer's commit.
-		judged.request = proto.CloneOf(c.request)
-		judged.request.RequestKey = ""
-	}
-	if err := judged.addPreconditions(ctx); err != nil {
-		return err
-	}
-	result, err := judged.recordFirstConflict(ctx, c.mountID, judged.preconditions)
-	return c.explainRefusal(cmp.Or(err, apierror.FromProto(result.GetError()))) // The caller replays an earlier success of the key.
 }
 
 // listSidecarScopes returns the logs of the databases that required covers. A transaction may be only there.

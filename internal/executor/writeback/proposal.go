@@ -31,6 +31,9 @@ type Proposal struct {
 	isInHolder func(chunk.Hash) bool
 	// readDiverged returns the content of a diverged entry of the saved tree, or nil.
 	readDiverged func(context.Context, manifest.Entry) ([]byte, error)
+	// openRequest is the commit of the checkpoint's mount that was not applied, or nil. hasInheritedKey says that the merge has its key.
+	openRequest     *pb.CommitRequest
+	hasInheritedKey bool
 	// forkMerge is nil for a checkpoint.
 	forkMerge *pb.ForkMerge
 	// downloaded is nil until Merge.
@@ -58,8 +61,8 @@ func (w *Writer) OpenCheckpoint(ctx context.Context, mountID id.Mount, pinned *p
 	}
 	p.readDiverged = func(_ context.Context, entry manifest.Entry) ([]byte, error) { return contents[entry.Path], nil }
 	if state := plan.Description.GetState(); state != nil {
-		// A request that is not applied lends its preconditions to the mount's next commit. An unreported result concerns no caller of a merge.
-		p.description.RunPreconditions = commitfsm.JoinPreconditions(p.description.GetRunPreconditions(), state.GetOpenRequest().GetRequest())
+		// A request that is not applied lends its options to the mount's next commit. An unreported result concerns no caller of a merge.
+		p.openRequest = state.GetOpenRequest().GetRequest()
 		state.OpenRequest, state.Unreported, state.IsRequestUnexecuted = nil, nil, false
 	}
 	p.state.SetReadSource(plan.Description.GetTrackedReads)
@@ -81,8 +84,10 @@ func (w *Writer) openProposal(mountID id.Mount, pinned *pb.Result, base manifest
 // Close releases what an unresolved commit holds.
 func (p *Proposal) Close() { p.state.Close() }
 
-// IsRemovedByMerge reports whether the checkpoint was made as a proposal.
-func (p *Proposal) IsRemovedByMerge() bool { return p.description.GetIsProposal() }
+// IsRemovedByMerge reports whether the checkpoint was made as a proposal, and response is the result of its own merge.
+func (p *Proposal) IsRemovedByMerge(response *pb.CommitResponse) bool {
+	return p.description.GetIsProposal() && (!p.hasInheritedKey || !response.GetReplayed())
+}
 
 func (p *Proposal) newCapture() *snapshot.Capture {
 	return snapshot.NewCapture(p.tree, nil, p.readChunk)

@@ -40,6 +40,10 @@ func (p *Proposal) Merge(ctx context.Context, merge *pb.MergeRequest, files *spo
 	if len(request.GetPaths()) > 0 {
 		p.state.requestArguments = []string{fmt.Sprintf("paths %q", request.GetPaths())}
 	}
+	request, err := p.inheritOpenRequest(ctx, request)
+	if err != nil {
+		return nil, err
+	}
 	joined := commitfsm.JoinPreconditions(request, p.description.GetRunPreconditions())
 	request.RequireHead, request.RequireUnchanged = joined.GetRequireHead(), joined.GetRequireUnchanged()
 	if err := p.checkFence(request); err != nil {
@@ -61,6 +65,35 @@ func (p *Proposal) Merge(ctx context.Context, merge *pb.MergeRequest, files *spo
 	}
 	response.Skipped = removeNestedExclusions(response.GetSkipped())
 	return response, nil
+}
+
+// inheritOpenRequest returns request with the options of the commit that the checkpoint's mount had not applied.
+// With that commit's key, the work is saved once, by this merge or by a rerun.
+func (p *Proposal) inheritOpenRequest(ctx context.Context, request *pb.CommitRequest) (*pb.CommitRequest, error) {
+	if p.openRequest == nil || p.openRequest.GetToFork() != "" {
+		return request, nil
+	}
+	l, key := p.state, p.openRequest.GetRequestKey()
+	inherited, isSameRequest := commitfsm.InheritRequest(request, p.openRequest)
+	if key == "" {
+		return inherited, nil
+	}
+	first, err := l.lookUpRequest(ctx, newCommitLookup(l.workspaceID.Bytes(), key, commitDescription))
+	switch {
+	case first == nil && err != nil:
+		return nil, err
+	case err != nil: // The key names a conflict or another operation, so no rerun can save the work with it.
+		inherited.RequestKey = request.GetRequestKey()
+		return inherited, nil
+	case !isSameRequest:
+		return nil, apierror.New(apierror.InvalidArgument, "%s is not merged: its mount had sent its changes with request ID %q, which a rerun can also save them with; "+
+			"merge it with that request ID and without --path, or resume it with `snapws mount --checkpoint`", p.name, key)
+	case p.isDryRun && first == nil:
+		inherited.RequestKey = ""
+	}
+	// The key's result must be valid for the repeat of the commit and for that of the merge, so it has no description.
+	p.hasInheritedKey, l.requestDescription, l.requestArguments = true, "", nil
+	return inherited, nil
 }
 
 func (p *Proposal) commitOnce(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
@@ -143,6 +176,7 @@ func (l *CommitState) judgeDryRun(ctx context.Context, pending *pb.PendingCommit
 		return nil, err
 	}
 	applyResult(pending.GetSavedPaths(), result, response)
+	response.Replayed = result.GetReplayed()
 	response.Changed, response.Skipped = !result.GetOmissions().GetIsComplete(), slices.Concat(response.GetSkipped(), listYieldedTimes(result))
 	response.Generation, response.GenerationId = result.GetGeneration().GetGeneration(), ComputeGenerationID(result.GetGeneration())
 	return response, nil

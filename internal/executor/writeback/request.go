@@ -78,17 +78,15 @@ func (l *CommitState) findOwnResponse(ctx context.Context, request *pb.CommitReq
 		return nil, err
 	}
 	response.Replayed = true
-	lookup := newCommitLookup(l.workspaceID.Bytes(), key, l.requestDescription)
-	lookup.RequestArguments = l.listRequestArguments(request)
-	first, err := l.lookUpRequest(ctx, lookup)
-	switch {
-	case first != nil && apierror.HasCode(err, apierror.InvalidArgument):
-		return nil, err
-	case first == nil && err != nil:
+	first, _, err := l.findFirstResult(ctx, request)
+	switch firstErr := apierror.FromProto(first.GetError()); {
+	case apierror.HasCode(firstErr, apierror.InvalidArgument):
+		return nil, firstErr
+	case err != nil:
 		return nil, l.protocol.NewUnknownError(err)
 	case first == nil && !response.GetChanged() && l.record.GetReadOnly():
 		return response, nil // Storage does not record such a key.
-	case err == nil && first != nil && (first.GetGeneration().GetGeneration() == response.GetGeneration() || first.GetOmissions().GetIsComplete()):
+	case firstErr == nil && first != nil && (first.GetGeneration().GetGeneration() == response.GetGeneration() || first.GetOmissions().GetIsComplete()):
 		return response, nil
 	}
 	return nil, nil

@@ -1,7 +1,6 @@
 package writeback
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -19,6 +18,8 @@ import (
 const (
 	commitDescription = "commit"
 	createDescription = "create"
+	// selectionArgument is among the request_arguments of a mount's commit of some paths.
+	selectionArgument = "some paths"
 )
 
 func describeRestore(generation uint64) string {
@@ -56,7 +57,34 @@ func (l *CommitState) listRequestArguments(request *pb.CommitRequest) []uint64 {
 	if request.GetRequestKey() == "" {
 		return nil
 	}
-	return digestPreconditions(request.GetRequireUnchanged(), request.GetRequireHead(), l.requestArguments...)
+	arguments := l.requestArguments
+	if paths := request.GetPaths(); len(paths) > 0 && l.proposal == nil {
+		sortedPaths := slices.CompactFunc(slices.SortedFunc(slices.Values(paths), slices.Compare), slices.Equal)
+		arguments = []string{selectionArgument, fmt.Sprintf("paths %q", sortedPaths)}
+	}
+	return digestPreconditions(request.GetRequireUnchanged(), request.GetRequireHead(), arguments...)
+}
+
+// findFirstResult returns what storage has recorded under the key of request, or nil, and the request_arguments for which it replays that.
+// The result has an error if it is a conflict, or if the key was used for another request.
+func (l *CommitState) findFirstResult(ctx context.Context, request *pb.CommitRequest) (_ *pb.Result, arguments []uint64, _ error) {
+	lookup := newCommitLookup(l.workspaceID.Bytes(), request.GetRequestKey(), l.requestDescription)
+	lookup.RequestArguments = l.listRequestArguments(request)
+	first, err := l.lookUpRequest(ctx, lookup)
+	if first != nil && apierror.HasCode(err, apierror.InvalidArgument) && len(request.GetPaths()) > 0 && l.proposal == nil {
+		// A first commit that recorded no selection covers any: it saved every path, or an earlier release sent it.
+		lookup.RequestArguments = digestPreconditions(request.GetRequireUnchanged(), request.GetRequireHead())
+		whole, err := l.lookUpRequest(ctx, lookup)
+		if whole == nil {
+			return nil, nil, err
+		} else if !slices.Contains(whole.GetRequestArguments(), digestArguments(selectionArgument)[1]) {
+			first = whole
+		}
+	}
+	if first == nil {
+		return nil, nil, err
+	}
+	return first, lookup.GetRequestArguments(), nil
 }
 
 func digestPreconditions(requireUnchanged [][]byte, requireHead bool, otherArguments ...string) []uint64 {
@@ -76,22 +104,6 @@ func newCommitLookup(workspaceID []byte, requestKey, description string) *pb.Com
 
 func newCreateCommand(create *pb.CreateWorkspace, requestKey, description string) *pb.Command {
 	return &pb.Command{RequestKey: requestKey, RequestDescription: description, Operation: &pb.Command_CreateWorkspace{CreateWorkspace: create}}
-}
-
-// claimRequestKey records the key of a commit that has nothing to write, so that a repeated run does not execute again.
-// It returns the result of an earlier commit with that key, or nil.
-func (l *CommitState) claimRequestKey(ctx context.Context, request *pb.CommitRequest, generation uint64) (*pb.Result, error) {
-	key := request.GetRequestKey()
-	lookup := newCommitLookup(l.workspaceID.Bytes(), key, l.requestDescription)
-	command := l.storage.NewCommand()
-	command.RequestKey, command.RequestDescription, command.Operation = key, l.requestDescription, lookup.Operation
-	command.RequestArguments, command.GetCommit().UnchangedGeneration = l.listRequestArguments(request), generation
-	response, err := l.storage.Propose(ctx, &pb.ProposeRequest{Command: command})
-	result := response.GetResult()
-	if err = cmp.Or(apierror.FromProto(result.GetError()), err); err != nil || !result.GetReplayed() {
-		return nil, err
-	}
-	return result, nil
 }
 
 // LookupCommit returns the result of the commit that used the request's key, or nil.

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/merge"
@@ -39,22 +37,6 @@ type mergeLoop struct {
 	// chainedAttemptCount counts the merges with predicted content. predictedPath is the path of the last merge that had such content.
 	chainedAttemptCount int
 	predictedPath       string
-}
-
-// mergeOrReplay is mergeUntilAccepted, but returns the result of the request key, if that is applied, in place of a conflict.
-// The executor finds the conflicts of a merge without sending the key to storage, and their cause can be the key's first commit.
-func (c *commit) mergeOrReplay(ctx context.Context) (*pb.CommitResponse, error) {
-	preconditions := slices.Collect(convertAll(slices.Values(c.preconditions), proto.CloneOf))
-	response, conflictErr := c.mergeUntilAccepted(ctx)
-	if !apierror.HasCode(conflictErr, apierror.Conflict) && !apierror.HasCode(conflictErr, apierror.Superseded) && !errors.Is(conflictErr, errForgottenCommit) {
-		return response, conflictErr
-	}
-	if first, err := c.lookUpFirstResult(ctx); first == nil || first.GetError() != nil {
-		return nil, cmp.Or(err, conflictErr)
-	}
-	// The replay of this attempt marks the changes as replayed. If the key expires first, storage must check the unmerged Git directories.
-	c.preconditions = preconditions
-	return c.attempt(ctx, c.newVerbatimProposal(), nil)
 }
 
 func (c *commit) mergeUntilAccepted(ctx context.Context) (response *pb.CommitResponse, err error) {
@@ -199,6 +181,7 @@ func (l *mergeLoop) reserveAndMerge(ctx context.Context) (*pb.CommitResponse, er
 	}
 	p := l.newMergedProposal(m, head)
 	if len(m.Entries) == 0 && len(l.times.touches) == 0 {
+		reservation.Release()
 		return l.finishUnchanged(ctx, p)
 	}
 	response, err := l.attempt(ctx, p, reservation.ID.Bytes())

@@ -366,9 +366,6 @@ func (c *commit) resolveReplayedChanges(ctx context.Context) error {
 		}
 		return c.storeSuperseding(outcome)
 	}
-	if first, err := c.lookUpFirstResult(ctx); first != nil || err != nil {
-		return err
-	}
 	path, advice := replayed[0].GetPath(), "Leave the replayed changes out with --replayed-changes=skip"
 	if mixedPath != "" {
 		path, advice = mixedPath, "It cannot be skipped, because new work may be part of it or depend on it. Undo it, commit other paths with --path"

@@ -174,12 +174,7 @@ func (c *commit) validateReads(ctx context.Context) error {
 		return err
 	}
 	if reasons := c.findStaleReads(c.reads, head); len(reasons) > 0 {
-		// The cause can be the first commit with the request's key. Storage then replays that, and judges nothing.
-		if first, err := c.lookUpFirstResult(ctx); first == nil || first.GetError() != nil {
-			return cmp.Or(err, c.checkNotSuperseded(ctx), c.newStaleError(ctx, reasons, head, staleReadAdvice))
-		}
-		c.readPreconditions = []*pb.Precondition{{BaseGeneration: uint64(c.getGeneration())}} // It refuses the commit if the key expires first.
-		return nil
+		return c.newStaleError(ctx, reasons, head, staleReadAdvice)
 	}
 	isContended := map[string]bool{}
 	for _, upstream := range manifest.Diff(c.savedTree, head.Tree) {

@@ -82,8 +82,9 @@ func (t *transaction) recordKeyedResult(r request, result *pb.Result) {
 	}
 	result = proto.CloneOf(result)
 	result.RequestDescription = r.RequestDescription
-	// A commit without changes checks no precondition, and may take the key for a request that has some.
-	if len(r.RequestArguments) <= format.MaxRequestArguments && r.GetCommit().GetUnchangedGeneration() == 0 {
+	// A commit without changes may take the key for a request that has arguments. Since version 5, only one whose own list has just the marker does.
+	hasArguments := len(r.RequestArguments) > 1 && t.isActive(format.StateVersion5)
+	if len(r.RequestArguments) <= format.MaxRequestArguments && (r.GetCommit().GetUnchangedGeneration() == 0 || hasArguments) {
 		result.RequestArguments = r.RequestArguments
 	}
 	t.set(keys[0], t.encodeResult(result))
