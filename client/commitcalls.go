@@ -37,7 +37,8 @@ func (c *Client) sendCommit(ctx context.Context, request *pb.CommitRequest) (res
 // hasInheritableOptions is false if a commit without options would inherit nothing from request, which then need not be stored.
 func hasInheritableOptions(request *pb.CommitRequest) bool {
 	return request.GetRequestKey() != "" || request.GetToFork() != "" || request.GetRequireHead() || len(request.GetRequireUnchanged()) > 0 ||
-		request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE || request.GetMessage() != "" || request.GetAuthor() != ""
+		request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE || request.GetMessage() != "" || request.GetAuthor() != "" ||
+		len(request.GetSavedPaths())+len(request.GetOmittedPaths()) > 0
 }
 
 // beginCommit has the executor store request, and returns a context that names the mount which has it.

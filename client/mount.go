@@ -53,6 +53,7 @@ type MountOptions struct {
 
 	// Run sets these.
 	runPreconditions *pb.RunPreconditions
+	runOverrides     *pb.PathOverrides
 	requiresReview   bool
 }
 
@@ -122,7 +123,7 @@ func (c *Client) Mount(ctx context.Context, workspace, directory string, options
 	request := &pb.MountRequest{
 		Workspace: workspace, Directory: path, Generation: options.Generation, ReadOnly: options.ReadOnly,
 		Lazy: options.Lazy, PrefersOnDemand: !options.Complete, Labels: options.Labels, RequestKey: options.RequestID, SizeLimit: options.SizeLimit,
-		RunPreconditions: options.runPreconditions, RequiresReview: options.requiresReview, TrackReads: options.TrackReads,
+		RunPreconditions: options.runPreconditions, RunOverrides: options.runOverrides, RequiresReview: options.requiresReview, TrackReads: options.TrackReads,
 	}
 	if options.Reservation != nil {
 		request.ReservationId = options.Reservation.id

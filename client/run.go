@@ -111,7 +111,7 @@ func NewRunResult() RunResult {
 // Run mounts workspace, calls work, commits if that returns nil, and unmounts. An error of work is returned as it is,
 // unless it must name a mount: the kept one after ctx has ended, or a second one that could not be removed.
 // After ErrOutcomeUnknown, call Commit on KeptPath with options.Commit.
-// The preconditions of options.Commit hold for every commit of the run's mounts, also a later one, except those through Mount.Socket.
+// The preconditions and the Save paths of options.Commit hold for every commit of the run's mounts, also a later one, except those through Mount.Socket.
 //
 // After a conflict it waits for a reservation on the conflicting paths and calls work again on a new
 // snapshot, so that competing runs execute at most twice each. Unsaved work is never discarded,
@@ -129,6 +129,9 @@ func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, 
 	options.Mount.requiresReview = options.Propose
 	if commit := options.Commit; commit.RequireHead || len(commit.RequireUnchanged) > 0 {
 		options.Mount.runPreconditions = &pb.RunPreconditions{RequireUnchanged: encodePaths(commit.RequireUnchanged), RequireHead: commit.RequireHead}
+	}
+	if commit := options.Commit; len(commit.Save) > 0 {
+		options.Mount.runOverrides = &pb.PathOverrides{SavedPaths: encodePaths(commit.Save), OmittedPaths: encodePaths(commit.Omit)}
 	}
 	options.Commit.ReplayedChanges = cmp.Or(options.Commit.ReplayedChanges, ReplayedSkip)
 	if options.Retries > 0 && options.Mount.Generation != 0 {

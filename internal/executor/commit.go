@@ -55,20 +55,23 @@ func (s *service) executeCommit(ctx context.Context, m *mountEntry, request *pb.
 	if request.GetAuthor() == "" {
 		request.Author = s.getAuthor(ctx)
 	}
+	if ctx.Value(mountSocketKey{}) == nil {
+		request = writeback.AddRunOptions(request, m.record)
+	}
 	options := snapshot.CaptureOptions{AllowOpenFiles: request.GetAllowOpenFiles()}
 	options.Included = changeset.NewOverrides(request)
 	capture := s.newCaptureFunc(m, options, request.GetPaths()...)
 	if request.GetToFork() != "" {
 		return m.commitState.CommitToFork(ctx, request, flushIfPossible(capture))
 	}
-	if inherited := m.record.GetRunPreconditions(); inherited != nil && ctx.Value(mountSocketKey{}) == nil {
-		joined := commitfsm.JoinPreconditions(request, inherited)
-		request = proto.CloneOf(request)
-		request.RequireHead, request.RequireUnchanged = joined.GetRequireHead(), joined.GetRequireUnchanged()
-	}
 	response, err := m.commitState.Commit(ctx, request, startFlushOfCapture(s.refuseAfterReadFailure(m, capture)))
 	if err == nil && !response.GetChanged() {
 		err = m.confirmUnchanged(ctx)
+	}
+	if err == nil && !response.GetReplayed() {
+		if err := m.commitState.RemoveRequestedOverrides(request); err != nil {
+			slog.Warn("new files below the --save paths of an earlier commit still count as unsaved", "directory", m.Directory, "error", err)
+		}
 	}
 	if err == nil && request.GetAcceptStaleReads() {
 		if err := s.acceptStaleReads(m.instance); err != nil {
@@ -190,6 +193,11 @@ func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m
 		return nil, err
 	}
 	defer capture.Close()
+	if ctx.Value(mountSocketKey{}) != nil {
+		if err := m.commitState.CheckRunPreconditions(ctx, capture); err != nil {
+			return nil, err
+		}
+	}
 	plan, err := m.commitState.PlanRebase(ctx, request, capture, next.commitState)
 	if err != nil {
 		return nil, err

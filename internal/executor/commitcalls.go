@@ -101,6 +101,9 @@ func (s *service) handleCall(ctx context.Context, m *mountEntry, call commitfsm.
 	}
 	var captureErr error
 	commitState := m.commitState
+	if err := commitState.AddRequestedOverrides(call.Request); err != nil {
+		slog.Warn("the --save paths of a commit do not count as unsaved if it fails", "directory", m.Directory, "error", err)
+	}
 	return commitState.HandleCall(ctx, call, writeback.MountAccess{
 		Recover: func() (error, error) {
 			if captureErr = s.recoverMount(ctx, m); m.IsRemoved() {

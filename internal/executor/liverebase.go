@@ -181,6 +181,9 @@ func (r *liveRebase) attempt(ctx context.Context, capturesFrozen bool) ([]*pb.Sk
 	if err := r.waitForHead(); err != nil {
 		return nil, err
 	}
+	if err := m.commitState.CheckRunPreconditions(ctx, capture); err != nil {
+		return nil, err
+	}
 	plan, err := m.commitState.PlanLiveRebase(ctx, r.request, capture, r.view, r.view.Generation())
 	if err != nil {
 		return nil, err

@@ -82,7 +82,9 @@ func (s *service) newMountRecord(ctx context.Context, request *pb.MountRequest) 
 	if err = cmp.Or(err, manifest.ValidateName("workspace", request.GetWorkspace()), workspaceapi.ValidateTTL(request.GetTtlNs())); err != nil {
 		return nil, err
 	}
-	if err := workspaceapi.NormalizePreconditions(request.GetRunPreconditions().GetRequireUnchanged()); err != nil {
+	overrides := request.GetRunOverrides()
+	if err := cmp.Or(workspaceapi.NormalizePreconditions(request.GetRunPreconditions().GetRequireUnchanged()),
+		workspaceapi.NormalizeSelection(overrides.GetSavedPaths()), workspaceapi.NormalizeSelection(overrides.GetOmittedPaths())); err != nil {
 		return nil, err
 	}
 	if err := pathrules.ValidateTrackedGlobs(request.GetTrackReads()); err != nil {
@@ -123,7 +125,7 @@ func (s *service) newMountRecord(ctx context.Context, request *pb.MountRequest) 
 		TtlNs: request.GetTtlNs(), DiscardsOnExpiry: request.GetDiscardsOnExpiry(), CallId: getCallID(ctx),
 		Labels: request.GetLabels(), RequestKey: request.GetRequestKey(), Backend: s.backend.Name(), MountedNs: time.Now().UnixNano(),
 		MountSocket: socketPath, Cgroup: cgroupPath, SizeLimit: sizeLimit, ReservationId: request.GetReservationId(),
-		RunPreconditions: request.GetRunPreconditions(), RequiresReview: request.GetRequiresReview(),
+		RunPreconditions: request.GetRunPreconditions(), RunOverrides: request.GetRunOverrides(), RequiresReview: request.GetRequiresReview(),
 	}, s.store.CheckSpace(0)
 }
 

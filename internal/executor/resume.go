@@ -84,6 +84,7 @@ func (s *service) resumeCheckpoint(ctx context.Context, next *instance, checkpoi
 	if inherited := description.GetRunPreconditions(); inherited != nil {
 		record.RunPreconditions = commitfsm.JoinPreconditions(record.GetRunPreconditions(), inherited)
 	}
+	record.RunOverrides = writeback.JoinOverrides(description.GetRunOverrides(), record.GetRunOverrides())
 	if len(description.GetTornPaths()) > 0 {
 		record.Fence = next.getFence().Add(apierror.BaseDamaged)
 	}

@@ -645,6 +645,8 @@ type MountRequest struct {
 	ReservationId []byte `protobuf:"bytes,70,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
 	// The preconditions of the run that uses the mount. An executor of the previous release ignores them.
 	RunPreconditions *RunPreconditions `protobuf:"bytes,140,opt,name=run_preconditions,json=runPreconditions,proto3" json:"run_preconditions,omitempty"`
+	// The --save and --omit paths of the run that uses the mount. An executor of the previous release ignores them.
+	RunOverrides *PathOverrides `protobuf:"bytes,200,opt,name=run_overrides,json=runOverrides,proto3" json:"run_overrides,omitempty"`
 	// Globs, as in PathRules. Each match that the run reads or lists is a precondition of its commits.
 	TrackReads []string `protobuf:"bytes,141,rep,name=track_reads,json=trackReads,proto3" json:"track_reads,omitempty"`
 	// The run ends with a proposal, so its mount socket serves no commit. An executor of the previous release has no proposals.
@@ -809,6 +811,13 @@ func (x *MountRequest) GetRunPreconditions() *RunPreconditions {
 	return nil
 }
 
+func (x *MountRequest) GetRunOverrides() *PathOverrides {
+	if x != nil {
+		return x.RunOverrides
+	}
+	return nil
+}
+
 func (x *MountRequest) GetTrackReads() []string {
 	if x != nil {
 		return x.TrackReads
@@ -878,6 +887,59 @@ func (x *RunPreconditions) GetRequireHead() bool {
 	return false
 }
 
+// PathOverrides has the fields of a CommitRequest that override the path rules.
+type PathOverrides struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SavedPaths    [][]byte               `protobuf:"bytes,1,rep,name=saved_paths,json=savedPaths,proto3" json:"saved_paths,omitempty"`
+	OmittedPaths  [][]byte               `protobuf:"bytes,2,rep,name=omitted_paths,json=omittedPaths,proto3" json:"omitted_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathOverrides) Reset() {
+	*x = PathOverrides{}
+	mi := &file_executor_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathOverrides) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathOverrides) ProtoMessage() {}
+
+func (x *PathOverrides) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathOverrides.ProtoReflect.Descriptor instead.
+func (*PathOverrides) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PathOverrides) GetSavedPaths() [][]byte {
+	if x != nil {
+		return x.SavedPaths
+	}
+	return nil
+}
+
+func (x *PathOverrides) GetOmittedPaths() [][]byte {
+	if x != nil {
+		return x.OmittedPaths
+	}
+	return nil
+}
+
 type MountInfo struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	MountId    string                 `protobuf:"bytes,1,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
@@ -914,7 +976,7 @@ type MountInfo struct {
 
 func (x *MountInfo) Reset() {
 	*x = MountInfo{}
-	mi := &file_executor_proto_msgTypes[10]
+	mi := &file_executor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +988,7 @@ func (x *MountInfo) String() string {
 func (*MountInfo) ProtoMessage() {}
 
 func (x *MountInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[10]
+	mi := &file_executor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1001,7 @@ func (x *MountInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountInfo.ProtoReflect.Descriptor instead.
 func (*MountInfo) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{10}
+	return file_executor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MountInfo) GetMountId() string {
@@ -1086,7 +1148,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_executor_proto_msgTypes[11]
+	mi := &file_executor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1160,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[11]
+	mi := &file_executor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1173,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{11}
+	return file_executor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckRequest) GetDirectory() []byte {
@@ -1137,7 +1199,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_executor_proto_msgTypes[12]
+	mi := &file_executor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1211,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[12]
+	mi := &file_executor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1224,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{12}
+	return file_executor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStatusRequest) GetDirectory() []byte {
@@ -1185,7 +1247,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_executor_proto_msgTypes[13]
+	mi := &file_executor_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1259,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[13]
+	mi := &file_executor_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1272,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{13}
+	return file_executor_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetStatusResponse) GetGeneration() uint64 {
@@ -1278,7 +1340,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_executor_proto_msgTypes[14]
+	mi := &file_executor_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1352,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[14]
+	mi := &file_executor_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1365,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{14}
+	return file_executor_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitRequest) GetDirectory() []byte {
@@ -1471,7 +1533,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_executor_proto_msgTypes[15]
+	mi := &file_executor_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1545,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[15]
+	mi := &file_executor_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1558,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{15}
+	return file_executor_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitResponse) GetWorkspace() string {
@@ -1592,7 +1654,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_executor_proto_msgTypes[16]
+	mi := &file_executor_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1666,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[16]
+	mi := &file_executor_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1679,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{16}
+	return file_executor_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MergeRequest) GetWorkspace() string {
@@ -1665,7 +1727,7 @@ type BeginCommitResponse struct {
 
 func (x *BeginCommitResponse) Reset() {
 	*x = BeginCommitResponse{}
-	mi := &file_executor_proto_msgTypes[17]
+	mi := &file_executor_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1739,7 @@ func (x *BeginCommitResponse) String() string {
 func (*BeginCommitResponse) ProtoMessage() {}
 
 func (x *BeginCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[17]
+	mi := &file_executor_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1752,7 @@ func (x *BeginCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginCommitResponse.ProtoReflect.Descriptor instead.
 func (*BeginCommitResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{17}
+	return file_executor_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BeginCommitResponse) GetMountId() string {
@@ -1709,7 +1771,7 @@ type AbortCommitRequest struct {
 
 func (x *AbortCommitRequest) Reset() {
 	*x = AbortCommitRequest{}
-	mi := &file_executor_proto_msgTypes[18]
+	mi := &file_executor_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1783,7 @@ func (x *AbortCommitRequest) String() string {
 func (*AbortCommitRequest) ProtoMessage() {}
 
 func (x *AbortCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[18]
+	mi := &file_executor_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1796,7 @@ func (x *AbortCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortCommitRequest.ProtoReflect.Descriptor instead.
 func (*AbortCommitRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{18}
+	return file_executor_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AbortCommitRequest) GetDirectory() []byte {
@@ -1755,7 +1817,7 @@ type AbortCommitResponse struct {
 
 func (x *AbortCommitResponse) Reset() {
 	*x = AbortCommitResponse{}
-	mi := &file_executor_proto_msgTypes[19]
+	mi := &file_executor_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1829,7 @@ func (x *AbortCommitResponse) String() string {
 func (*AbortCommitResponse) ProtoMessage() {}
 
 func (x *AbortCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[19]
+	mi := &file_executor_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1842,7 @@ func (x *AbortCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortCommitResponse.ProtoReflect.Descriptor instead.
 func (*AbortCommitResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{19}
+	return file_executor_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AbortCommitResponse) GetAborted() bool {
@@ -1807,7 +1869,7 @@ type AcknowledgeCommitRequest struct {
 
 func (x *AcknowledgeCommitRequest) Reset() {
 	*x = AcknowledgeCommitRequest{}
-	mi := &file_executor_proto_msgTypes[20]
+	mi := &file_executor_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1881,7 @@ func (x *AcknowledgeCommitRequest) String() string {
 func (*AcknowledgeCommitRequest) ProtoMessage() {}
 
 func (x *AcknowledgeCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[20]
+	mi := &file_executor_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1894,7 @@ func (x *AcknowledgeCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeCommitRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeCommitRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{20}
+	return file_executor_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AcknowledgeCommitRequest) GetDirectory() []byte {
@@ -1857,7 +1919,7 @@ type AcknowledgeCommitResponse struct {
 
 func (x *AcknowledgeCommitResponse) Reset() {
 	*x = AcknowledgeCommitResponse{}
-	mi := &file_executor_proto_msgTypes[21]
+	mi := &file_executor_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1931,7 @@ func (x *AcknowledgeCommitResponse) String() string {
 func (*AcknowledgeCommitResponse) ProtoMessage() {}
 
 func (x *AcknowledgeCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[21]
+	mi := &file_executor_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1944,7 @@ func (x *AcknowledgeCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeCommitResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeCommitResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{21}
+	return file_executor_proto_rawDescGZIP(), []int{22}
 }
 
 type LookupCommitRequest struct {
@@ -1899,7 +1961,7 @@ type LookupCommitRequest struct {
 
 func (x *LookupCommitRequest) Reset() {
 	*x = LookupCommitRequest{}
-	mi := &file_executor_proto_msgTypes[22]
+	mi := &file_executor_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1973,7 @@ func (x *LookupCommitRequest) String() string {
 func (*LookupCommitRequest) ProtoMessage() {}
 
 func (x *LookupCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[22]
+	mi := &file_executor_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +1986,7 @@ func (x *LookupCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupCommitRequest.ProtoReflect.Descriptor instead.
 func (*LookupCommitRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{22}
+	return file_executor_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LookupCommitRequest) GetWorkspace() string {
@@ -1976,7 +2038,7 @@ type LookupCommitResponse struct {
 
 func (x *LookupCommitResponse) Reset() {
 	*x = LookupCommitResponse{}
-	mi := &file_executor_proto_msgTypes[23]
+	mi := &file_executor_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2050,7 @@ func (x *LookupCommitResponse) String() string {
 func (*LookupCommitResponse) ProtoMessage() {}
 
 func (x *LookupCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[23]
+	mi := &file_executor_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2063,7 @@ func (x *LookupCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupCommitResponse.ProtoReflect.Descriptor instead.
 func (*LookupCommitResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{23}
+	return file_executor_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LookupCommitResponse) GetGeneration() uint64 {
@@ -2045,7 +2107,7 @@ type UndeleteRequest struct {
 
 func (x *UndeleteRequest) Reset() {
 	*x = UndeleteRequest{}
-	mi := &file_executor_proto_msgTypes[24]
+	mi := &file_executor_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2119,7 @@ func (x *UndeleteRequest) String() string {
 func (*UndeleteRequest) ProtoMessage() {}
 
 func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[24]
+	mi := &file_executor_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2132,7 @@ func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{24}
+	return file_executor_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UndeleteRequest) GetWorkspace() string {
@@ -2111,7 +2173,7 @@ type RebaseRequest struct {
 
 func (x *RebaseRequest) Reset() {
 	*x = RebaseRequest{}
-	mi := &file_executor_proto_msgTypes[25]
+	mi := &file_executor_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2185,7 @@ func (x *RebaseRequest) String() string {
 func (*RebaseRequest) ProtoMessage() {}
 
 func (x *RebaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[25]
+	mi := &file_executor_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2198,7 @@ func (x *RebaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebaseRequest.ProtoReflect.Descriptor instead.
 func (*RebaseRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{25}
+	return file_executor_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RebaseRequest) GetDirectory() []byte {
@@ -2199,7 +2261,7 @@ type RebaseResponse struct {
 
 func (x *RebaseResponse) Reset() {
 	*x = RebaseResponse{}
-	mi := &file_executor_proto_msgTypes[26]
+	mi := &file_executor_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2273,7 @@ func (x *RebaseResponse) String() string {
 func (*RebaseResponse) ProtoMessage() {}
 
 func (x *RebaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[26]
+	mi := &file_executor_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2286,7 @@ func (x *RebaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebaseResponse.ProtoReflect.Descriptor instead.
 func (*RebaseResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{26}
+	return file_executor_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RebaseResponse) GetGeneration() uint64 {
@@ -2264,7 +2326,7 @@ type UnmountRequest struct {
 
 func (x *UnmountRequest) Reset() {
 	*x = UnmountRequest{}
-	mi := &file_executor_proto_msgTypes[27]
+	mi := &file_executor_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2338,7 @@ func (x *UnmountRequest) String() string {
 func (*UnmountRequest) ProtoMessage() {}
 
 func (x *UnmountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[27]
+	mi := &file_executor_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2351,7 @@ func (x *UnmountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnmountRequest.ProtoReflect.Descriptor instead.
 func (*UnmountRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{27}
+	return file_executor_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UnmountRequest) GetDirectory() []byte {
@@ -2341,7 +2403,7 @@ type UnreportedCommit struct {
 
 func (x *UnreportedCommit) Reset() {
 	*x = UnreportedCommit{}
-	mi := &file_executor_proto_msgTypes[28]
+	mi := &file_executor_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2415,7 @@ func (x *UnreportedCommit) String() string {
 func (*UnreportedCommit) ProtoMessage() {}
 
 func (x *UnreportedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[28]
+	mi := &file_executor_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2428,7 @@ func (x *UnreportedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreportedCommit.ProtoReflect.Descriptor instead.
 func (*UnreportedCommit) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{28}
+	return file_executor_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UnreportedCommit) GetRequestKey() string {
@@ -2406,7 +2468,7 @@ type UnmountResponse struct {
 
 func (x *UnmountResponse) Reset() {
 	*x = UnmountResponse{}
-	mi := &file_executor_proto_msgTypes[29]
+	mi := &file_executor_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2480,7 @@ func (x *UnmountResponse) String() string {
 func (*UnmountResponse) ProtoMessage() {}
 
 func (x *UnmountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[29]
+	mi := &file_executor_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2493,7 @@ func (x *UnmountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnmountResponse.ProtoReflect.Descriptor instead.
 func (*UnmountResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{29}
+	return file_executor_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UnmountResponse) GetUnreportedCommit() *UnreportedCommit {
@@ -2452,7 +2514,7 @@ type CancelMountRequest struct {
 
 func (x *CancelMountRequest) Reset() {
 	*x = CancelMountRequest{}
-	mi := &file_executor_proto_msgTypes[30]
+	mi := &file_executor_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2526,7 @@ func (x *CancelMountRequest) String() string {
 func (*CancelMountRequest) ProtoMessage() {}
 
 func (x *CancelMountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[30]
+	mi := &file_executor_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2539,7 @@ func (x *CancelMountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMountRequest.ProtoReflect.Descriptor instead.
 func (*CancelMountRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{30}
+	return file_executor_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CancelMountRequest) GetDirectory() []byte {
@@ -2505,7 +2567,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_executor_proto_msgTypes[31]
+	mi := &file_executor_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2579,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[31]
+	mi := &file_executor_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2592,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{31}
+	return file_executor_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RenewRequest) GetDirectory() []byte {
@@ -2560,7 +2622,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_executor_proto_msgTypes[32]
+	mi := &file_executor_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2634,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[32]
+	mi := &file_executor_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2647,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{32}
+	return file_executor_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CheckpointRequest) GetDirectory() []byte {
@@ -2620,7 +2682,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_executor_proto_msgTypes[33]
+	mi := &file_executor_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2694,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[33]
+	mi := &file_executor_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2707,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{33}
+	return file_executor_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CheckpointResponse) GetCheckpoint() *CheckpointInfo {
@@ -2672,7 +2734,7 @@ type CheckpointMountsRequest struct {
 
 func (x *CheckpointMountsRequest) Reset() {
 	*x = CheckpointMountsRequest{}
-	mi := &file_executor_proto_msgTypes[34]
+	mi := &file_executor_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2746,7 @@ func (x *CheckpointMountsRequest) String() string {
 func (*CheckpointMountsRequest) ProtoMessage() {}
 
 func (x *CheckpointMountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[34]
+	mi := &file_executor_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2759,7 @@ func (x *CheckpointMountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointMountsRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointMountsRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{34}
+	return file_executor_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CheckpointMountsRequest) GetTtlNs() int64 {
@@ -2720,7 +2782,7 @@ type MountCheckpoint struct {
 
 func (x *MountCheckpoint) Reset() {
 	*x = MountCheckpoint{}
-	mi := &file_executor_proto_msgTypes[35]
+	mi := &file_executor_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2794,7 @@ func (x *MountCheckpoint) String() string {
 func (*MountCheckpoint) ProtoMessage() {}
 
 func (x *MountCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[35]
+	mi := &file_executor_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2807,7 @@ func (x *MountCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountCheckpoint.ProtoReflect.Descriptor instead.
 func (*MountCheckpoint) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{35}
+	return file_executor_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MountCheckpoint) GetDirectory() []byte {
@@ -2785,7 +2847,7 @@ type CheckpointMountsResponse struct {
 
 func (x *CheckpointMountsResponse) Reset() {
 	*x = CheckpointMountsResponse{}
-	mi := &file_executor_proto_msgTypes[36]
+	mi := &file_executor_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2859,7 @@ func (x *CheckpointMountsResponse) String() string {
 func (*CheckpointMountsResponse) ProtoMessage() {}
 
 func (x *CheckpointMountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[36]
+	mi := &file_executor_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2872,7 @@ func (x *CheckpointMountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointMountsResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointMountsResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{36}
+	return file_executor_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CheckpointMountsResponse) GetMounts() []*MountCheckpoint {
@@ -2830,7 +2892,7 @@ type DeleteCheckpointRequest struct {
 
 func (x *DeleteCheckpointRequest) Reset() {
 	*x = DeleteCheckpointRequest{}
-	mi := &file_executor_proto_msgTypes[37]
+	mi := &file_executor_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2904,7 @@ func (x *DeleteCheckpointRequest) String() string {
 func (*DeleteCheckpointRequest) ProtoMessage() {}
 
 func (x *DeleteCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[37]
+	mi := &file_executor_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2917,7 @@ func (x *DeleteCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{37}
+	return file_executor_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DeleteCheckpointRequest) GetCheckpoint() string {
@@ -2873,7 +2935,7 @@ type ListMountsRequest struct {
 
 func (x *ListMountsRequest) Reset() {
 	*x = ListMountsRequest{}
-	mi := &file_executor_proto_msgTypes[38]
+	mi := &file_executor_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +2947,7 @@ func (x *ListMountsRequest) String() string {
 func (*ListMountsRequest) ProtoMessage() {}
 
 func (x *ListMountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[38]
+	mi := &file_executor_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +2960,7 @@ func (x *ListMountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMountsRequest.ProtoReflect.Descriptor instead.
 func (*ListMountsRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{38}
+	return file_executor_proto_rawDescGZIP(), []int{39}
 }
 
 type ListMountsResponse struct {
@@ -2910,7 +2972,7 @@ type ListMountsResponse struct {
 
 func (x *ListMountsResponse) Reset() {
 	*x = ListMountsResponse{}
-	mi := &file_executor_proto_msgTypes[39]
+	mi := &file_executor_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +2984,7 @@ func (x *ListMountsResponse) String() string {
 func (*ListMountsResponse) ProtoMessage() {}
 
 func (x *ListMountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[39]
+	mi := &file_executor_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +2997,7 @@ func (x *ListMountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMountsResponse.ProtoReflect.Descriptor instead.
 func (*ListMountsResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{39}
+	return file_executor_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListMountsResponse) GetMounts() []*MountInfo {
@@ -2953,7 +3015,7 @@ type ListProtectedPathsRequest struct {
 
 func (x *ListProtectedPathsRequest) Reset() {
 	*x = ListProtectedPathsRequest{}
-	mi := &file_executor_proto_msgTypes[40]
+	mi := &file_executor_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3027,7 @@ func (x *ListProtectedPathsRequest) String() string {
 func (*ListProtectedPathsRequest) ProtoMessage() {}
 
 func (x *ListProtectedPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[40]
+	mi := &file_executor_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3040,7 @@ func (x *ListProtectedPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProtectedPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListProtectedPathsRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{40}
+	return file_executor_proto_rawDescGZIP(), []int{41}
 }
 
 type ListProtectedPathsResponse struct {
@@ -2992,7 +3054,7 @@ type ListProtectedPathsResponse struct {
 
 func (x *ListProtectedPathsResponse) Reset() {
 	*x = ListProtectedPathsResponse{}
-	mi := &file_executor_proto_msgTypes[41]
+	mi := &file_executor_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3066,7 @@ func (x *ListProtectedPathsResponse) String() string {
 func (*ListProtectedPathsResponse) ProtoMessage() {}
 
 func (x *ListProtectedPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[41]
+	mi := &file_executor_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3079,7 @@ func (x *ListProtectedPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProtectedPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListProtectedPathsResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{41}
+	return file_executor_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListProtectedPathsResponse) GetDirectories() [][]byte {
@@ -3045,7 +3107,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_executor_proto_msgTypes[42]
+	mi := &file_executor_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3119,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[42]
+	mi := &file_executor_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3132,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{42}
+	return file_executor_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetDrainingRequest) GetDraining() bool {
@@ -3097,7 +3159,7 @@ type SetDrainingResponse struct {
 
 func (x *SetDrainingResponse) Reset() {
 	*x = SetDrainingResponse{}
-	mi := &file_executor_proto_msgTypes[43]
+	mi := &file_executor_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3171,7 @@ func (x *SetDrainingResponse) String() string {
 func (*SetDrainingResponse) ProtoMessage() {}
 
 func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[43]
+	mi := &file_executor_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3184,7 @@ func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingResponse.ProtoReflect.Descriptor instead.
 func (*SetDrainingResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{43}
+	return file_executor_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetDrainingResponse) GetMountCount() uint32 {
@@ -3142,7 +3204,7 @@ type HoldReservationRequest struct {
 
 func (x *HoldReservationRequest) Reset() {
 	*x = HoldReservationRequest{}
-	mi := &file_executor_proto_msgTypes[44]
+	mi := &file_executor_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3216,7 @@ func (x *HoldReservationRequest) String() string {
 func (*HoldReservationRequest) ProtoMessage() {}
 
 func (x *HoldReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[44]
+	mi := &file_executor_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3229,7 @@ func (x *HoldReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldReservationRequest.ProtoReflect.Descriptor instead.
 func (*HoldReservationRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{44}
+	return file_executor_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HoldReservationRequest) GetWorkspace() string {
@@ -3193,7 +3255,7 @@ type HoldReservationResponse struct {
 
 func (x *HoldReservationResponse) Reset() {
 	*x = HoldReservationResponse{}
-	mi := &file_executor_proto_msgTypes[45]
+	mi := &file_executor_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3267,7 @@ func (x *HoldReservationResponse) String() string {
 func (*HoldReservationResponse) ProtoMessage() {}
 
 func (x *HoldReservationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[45]
+	mi := &file_executor_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3280,7 @@ func (x *HoldReservationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldReservationResponse.ProtoReflect.Descriptor instead.
 func (*HoldReservationResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{45}
+	return file_executor_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *HoldReservationResponse) GetReservationId() []byte {
@@ -3237,7 +3299,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_executor_proto_msgTypes[46]
+	mi := &file_executor_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3311,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[46]
+	mi := &file_executor_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3324,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{46}
+	return file_executor_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetProgressRequest) GetRequestId() string {
@@ -3283,7 +3345,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_executor_proto_msgTypes[47]
+	mi := &file_executor_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3357,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[47]
+	mi := &file_executor_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3370,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{47}
+	return file_executor_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Progress) GetPhase() string {
@@ -3345,7 +3407,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_executor_proto_msgTypes[48]
+	mi := &file_executor_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3357,7 +3419,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[48]
+	mi := &file_executor_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3370,7 +3432,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{48}
+	return file_executor_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DiffRequest) GetWorkspace() string {
@@ -3410,7 +3472,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_executor_proto_msgTypes[49]
+	mi := &file_executor_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3484,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[49]
+	mi := &file_executor_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3497,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{49}
+	return file_executor_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DiffResponse) GetChanges() []*PathChange {
@@ -3459,7 +3521,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_executor_proto_msgTypes[50]
+	mi := &file_executor_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3471,7 +3533,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[50]
+	mi := &file_executor_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3484,7 +3546,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{50}
+	return file_executor_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ForkRequest) GetTtlNs() int64 {
@@ -3533,7 +3595,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_executor_proto_msgTypes[51]
+	mi := &file_executor_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3545,7 +3607,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[51]
+	mi := &file_executor_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3558,7 +3620,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{51}
+	return file_executor_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RestoreRequest) GetWorkspace() string {
@@ -3594,7 +3656,7 @@ type TagRequest struct {
 
 func (x *TagRequest) Reset() {
 	*x = TagRequest{}
-	mi := &file_executor_proto_msgTypes[52]
+	mi := &file_executor_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3668,7 @@ func (x *TagRequest) String() string {
 func (*TagRequest) ProtoMessage() {}
 
 func (x *TagRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[52]
+	mi := &file_executor_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3681,7 @@ func (x *TagRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagRequest.ProtoReflect.Descriptor instead.
 func (*TagRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{52}
+	return file_executor_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *TagRequest) GetWorkspace() string {
@@ -3663,7 +3725,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_executor_proto_msgTypes[53]
+	mi := &file_executor_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3675,7 +3737,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[53]
+	mi := &file_executor_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +3750,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{53}
+	return file_executor_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ConfigureRequest) GetWorkspace() string {
@@ -3726,7 +3788,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_executor_proto_msgTypes[54]
+	mi := &file_executor_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3800,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[54]
+	mi := &file_executor_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3813,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{54}
+	return file_executor_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ExportRequest) GetWorkspace() string {
@@ -3792,7 +3854,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_executor_proto_msgTypes[55]
+	mi := &file_executor_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3804,7 +3866,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[55]
+	mi := &file_executor_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3817,7 +3879,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{55}
+	return file_executor_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ExportResponse) GetData() []byte {
@@ -3839,7 +3901,7 @@ type ExecutorLocation struct {
 
 func (x *ExecutorLocation) Reset() {
 	*x = ExecutorLocation{}
-	mi := &file_executor_proto_msgTypes[56]
+	mi := &file_executor_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +3913,7 @@ func (x *ExecutorLocation) String() string {
 func (*ExecutorLocation) ProtoMessage() {}
 
 func (x *ExecutorLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[56]
+	mi := &file_executor_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +3926,7 @@ func (x *ExecutorLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutorLocation.ProtoReflect.Descriptor instead.
 func (*ExecutorLocation) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{56}
+	return file_executor_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ExecutorLocation) GetName() string {
@@ -3904,7 +3966,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_executor_proto_msgTypes[57]
+	mi := &file_executor_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +3978,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[57]
+	mi := &file_executor_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +3991,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{57}
+	return file_executor_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LocateResponse) GetExecutors() []*ExecutorLocation {
@@ -3947,7 +4009,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_executor_proto_msgTypes[58]
+	mi := &file_executor_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4021,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[58]
+	mi := &file_executor_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4034,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{58}
+	return file_executor_proto_rawDescGZIP(), []int{59}
 }
 
 type CheckStopRequest struct {
@@ -3984,7 +4046,7 @@ type CheckStopRequest struct {
 
 func (x *CheckStopRequest) Reset() {
 	*x = CheckStopRequest{}
-	mi := &file_executor_proto_msgTypes[59]
+	mi := &file_executor_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3996,7 +4058,7 @@ func (x *CheckStopRequest) String() string {
 func (*CheckStopRequest) ProtoMessage() {}
 
 func (x *CheckStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[59]
+	mi := &file_executor_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4009,7 +4071,7 @@ func (x *CheckStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStopRequest.ProtoReflect.Descriptor instead.
 func (*CheckStopRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{59}
+	return file_executor_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CheckStopRequest) GetNames() []string {
@@ -4029,7 +4091,7 @@ type CheckStopResponse struct {
 
 func (x *CheckStopResponse) Reset() {
 	*x = CheckStopResponse{}
-	mi := &file_executor_proto_msgTypes[60]
+	mi := &file_executor_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4103,7 @@ func (x *CheckStopResponse) String() string {
 func (*CheckStopResponse) ProtoMessage() {}
 
 func (x *CheckStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[60]
+	mi := &file_executor_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4116,7 @@ func (x *CheckStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckStopResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{60}
+	return file_executor_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CheckStopResponse) GetRemainingNames() []string {
@@ -4109,7 +4171,7 @@ const file_executor_proto_rawDesc = "" +
 	"\askipped\x18\x03 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\"+\n" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xb3\x06\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xf3\x06\n" +
 	"\fMountRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1e\n" +
@@ -4135,7 +4197,8 @@ const file_executor_proto_rawDesc = "" +
 	"\x06cgroup\x18( \x01(\fR\x06cgroup\x12,\n" +
 	"\x12is_cgroup_optional\x18) \x01(\bR\x10isCgroupOptional\x12%\n" +
 	"\x0ereservation_id\x18F \x01(\fR\rreservationId\x12I\n" +
-	"\x11run_preconditions\x18\x8c\x01 \x01(\v2\x1b.snapws.v1.RunPreconditionsR\x10runPreconditions\x12 \n" +
+	"\x11run_preconditions\x18\x8c\x01 \x01(\v2\x1b.snapws.v1.RunPreconditionsR\x10runPreconditions\x12>\n" +
+	"\rrun_overrides\x18\xc8\x01 \x01(\v2\x18.snapws.v1.PathOverridesR\frunOverrides\x12 \n" +
 	"\vtrack_reads\x18\x8d\x01 \x03(\tR\n" +
 	"trackReads\x12(\n" +
 	"\x0frequires_review\x18\x8e\x01 \x01(\bR\x0erequiresReview\x1a9\n" +
@@ -4144,7 +4207,11 @@ const file_executor_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
 	"\x10RunPreconditions\x12+\n" +
 	"\x11require_unchanged\x18\x01 \x03(\fR\x10requireUnchanged\x12!\n" +
-	"\frequire_head\x18\x02 \x01(\bR\vrequireHead\"\x80\x06\n" +
+	"\frequire_head\x18\x02 \x01(\bR\vrequireHead\"U\n" +
+	"\rPathOverrides\x12\x1f\n" +
+	"\vsaved_paths\x18\x01 \x03(\fR\n" +
+	"savedPaths\x12#\n" +
+	"\romitted_paths\x18\x02 \x03(\fR\fomittedPaths\"\x80\x06\n" +
 	"\tMountInfo\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\tR\amountId\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1c\n" +
@@ -4516,7 +4583,7 @@ func file_executor_proto_rawDescGZIP() []byte {
 }
 
 var file_executor_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_executor_proto_goTypes = []any{
 	(ReplayedChanges)(0),               // 0: snapws.v1.ReplayedChanges
 	(Deletions)(0),                     // 1: snapws.v1.Deletions
@@ -4530,261 +4597,263 @@ var file_executor_proto_goTypes = []any{
 	(*Owner)(nil),                      // 9: snapws.v1.Owner
 	(*MountRequest)(nil),               // 10: snapws.v1.MountRequest
 	(*RunPreconditions)(nil),           // 11: snapws.v1.RunPreconditions
-	(*MountInfo)(nil),                  // 12: snapws.v1.MountInfo
-	(*CheckRequest)(nil),               // 13: snapws.v1.CheckRequest
-	(*GetStatusRequest)(nil),           // 14: snapws.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),          // 15: snapws.v1.GetStatusResponse
-	(*CommitRequest)(nil),              // 16: snapws.v1.CommitRequest
-	(*CommitResponse)(nil),             // 17: snapws.v1.CommitResponse
-	(*MergeRequest)(nil),               // 18: snapws.v1.MergeRequest
-	(*BeginCommitResponse)(nil),        // 19: snapws.v1.BeginCommitResponse
-	(*AbortCommitRequest)(nil),         // 20: snapws.v1.AbortCommitRequest
-	(*AbortCommitResponse)(nil),        // 21: snapws.v1.AbortCommitResponse
-	(*AcknowledgeCommitRequest)(nil),   // 22: snapws.v1.AcknowledgeCommitRequest
-	(*AcknowledgeCommitResponse)(nil),  // 23: snapws.v1.AcknowledgeCommitResponse
-	(*LookupCommitRequest)(nil),        // 24: snapws.v1.LookupCommitRequest
-	(*LookupCommitResponse)(nil),       // 25: snapws.v1.LookupCommitResponse
-	(*UndeleteRequest)(nil),            // 26: snapws.v1.UndeleteRequest
-	(*RebaseRequest)(nil),              // 27: snapws.v1.RebaseRequest
-	(*RebaseResponse)(nil),             // 28: snapws.v1.RebaseResponse
-	(*UnmountRequest)(nil),             // 29: snapws.v1.UnmountRequest
-	(*UnreportedCommit)(nil),           // 30: snapws.v1.UnreportedCommit
-	(*UnmountResponse)(nil),            // 31: snapws.v1.UnmountResponse
-	(*CancelMountRequest)(nil),         // 32: snapws.v1.CancelMountRequest
-	(*RenewRequest)(nil),               // 33: snapws.v1.RenewRequest
-	(*CheckpointRequest)(nil),          // 34: snapws.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),         // 35: snapws.v1.CheckpointResponse
-	(*CheckpointMountsRequest)(nil),    // 36: snapws.v1.CheckpointMountsRequest
-	(*MountCheckpoint)(nil),            // 37: snapws.v1.MountCheckpoint
-	(*CheckpointMountsResponse)(nil),   // 38: snapws.v1.CheckpointMountsResponse
-	(*DeleteCheckpointRequest)(nil),    // 39: snapws.v1.DeleteCheckpointRequest
-	(*ListMountsRequest)(nil),          // 40: snapws.v1.ListMountsRequest
-	(*ListMountsResponse)(nil),         // 41: snapws.v1.ListMountsResponse
-	(*ListProtectedPathsRequest)(nil),  // 42: snapws.v1.ListProtectedPathsRequest
-	(*ListProtectedPathsResponse)(nil), // 43: snapws.v1.ListProtectedPathsResponse
-	(*SetDrainingRequest)(nil),         // 44: snapws.v1.SetDrainingRequest
-	(*SetDrainingResponse)(nil),        // 45: snapws.v1.SetDrainingResponse
-	(*HoldReservationRequest)(nil),     // 46: snapws.v1.HoldReservationRequest
-	(*HoldReservationResponse)(nil),    // 47: snapws.v1.HoldReservationResponse
-	(*GetProgressRequest)(nil),         // 48: snapws.v1.GetProgressRequest
-	(*Progress)(nil),                   // 49: snapws.v1.Progress
-	(*DiffRequest)(nil),                // 50: snapws.v1.DiffRequest
-	(*DiffResponse)(nil),               // 51: snapws.v1.DiffResponse
-	(*ForkRequest)(nil),                // 52: snapws.v1.ForkRequest
-	(*RestoreRequest)(nil),             // 53: snapws.v1.RestoreRequest
-	(*TagRequest)(nil),                 // 54: snapws.v1.TagRequest
-	(*ConfigureRequest)(nil),           // 55: snapws.v1.ConfigureRequest
-	(*ExportRequest)(nil),              // 56: snapws.v1.ExportRequest
-	(*ExportResponse)(nil),             // 57: snapws.v1.ExportResponse
-	(*ExecutorLocation)(nil),           // 58: snapws.v1.ExecutorLocation
-	(*LocateResponse)(nil),             // 59: snapws.v1.LocateResponse
-	(*GetClusterStatusRequest)(nil),    // 60: snapws.v1.GetClusterStatusRequest
-	(*CheckStopRequest)(nil),           // 61: snapws.v1.CheckStopRequest
-	(*CheckStopResponse)(nil),          // 62: snapws.v1.CheckStopResponse
-	nil,                                // 63: snapws.v1.MountRequest.LabelsEntry
-	nil,                                // 64: snapws.v1.MountInfo.LabelsEntry
-	nil,                                // 65: snapws.v1.MountInfo.TimingsEntry
-	nil,                                // 66: snapws.v1.CommitResponse.TimingsEntry
-	nil,                                // 67: snapws.v1.MountCheckpoint.LabelsEntry
-	(*PathChange)(nil),                 // 68: snapws.v1.PathChange
-	(MergeMode)(0),                     // 69: snapws.v1.MergeMode
-	(*CheckpointInfo)(nil),             // 70: snapws.v1.CheckpointInfo
-	(*Error)(nil),                      // 71: snapws.v1.Error
-	(*PathRules)(nil),                  // 72: snapws.v1.PathRules
-	(*ListCheckpointsRequest)(nil),     // 73: snapws.v1.ListCheckpointsRequest
-	(*ListWorkspacesRequest)(nil),      // 74: snapws.v1.ListWorkspacesRequest
-	(*ReadLogRequest)(nil),             // 75: snapws.v1.ReadLogRequest
-	(*WatchRequest)(nil),               // 76: snapws.v1.WatchRequest
-	(*ListFilesRequest)(nil),           // 77: snapws.v1.ListFilesRequest
-	(*ReadFileRequest)(nil),            // 78: snapws.v1.ReadFileRequest
-	(*UploadRequest)(nil),              // 79: snapws.v1.UploadRequest
-	(*PurgeRequest)(nil),               // 80: snapws.v1.PurgeRequest
-	(*ListUsageRequest)(nil),           // 81: snapws.v1.ListUsageRequest
-	(*UpdateRulesRequest)(nil),         // 82: snapws.v1.UpdateRulesRequest
-	(*UpdateLabelsRequest)(nil),        // 83: snapws.v1.UpdateLabelsRequest
-	(*UpdateConfigurationRequest)(nil), // 84: snapws.v1.UpdateConfigurationRequest
-	(*SetQuotaRequest)(nil),            // 85: snapws.v1.SetQuotaRequest
-	(*ListQuotasRequest)(nil),          // 86: snapws.v1.ListQuotasRequest
-	(*CreateNamespaceRequest)(nil),     // 87: snapws.v1.CreateNamespaceRequest
-	(*ListNamespacesRequest)(nil),      // 88: snapws.v1.ListNamespacesRequest
-	(*CollectRequest)(nil),             // 89: snapws.v1.CollectRequest
-	(*VerifyRequest)(nil),              // 90: snapws.v1.VerifyRequest
-	(*ListOpenMountsRequest)(nil),      // 91: snapws.v1.ListOpenMountsRequest
-	(*ListContendedPathsRequest)(nil),  // 92: snapws.v1.ListContendedPathsRequest
-	(*ListCheckpointsResponse)(nil),    // 93: snapws.v1.ListCheckpointsResponse
-	(*ListWorkspacesResponse)(nil),     // 94: snapws.v1.ListWorkspacesResponse
-	(*ReadLogResponse)(nil),            // 95: snapws.v1.ReadLogResponse
-	(*GenerationChanges)(nil),          // 96: snapws.v1.GenerationChanges
-	(*ReadPatchResponse)(nil),          // 97: snapws.v1.ReadPatchResponse
-	(*ListFilesResponse)(nil),          // 98: snapws.v1.ListFilesResponse
-	(*ReadFileResponse)(nil),           // 99: snapws.v1.ReadFileResponse
-	(*WorkspaceInfo)(nil),              // 100: snapws.v1.WorkspaceInfo
-	(*PurgeResponse)(nil),              // 101: snapws.v1.PurgeResponse
-	(*ListUsageResponse)(nil),          // 102: snapws.v1.ListUsageResponse
-	(*Quota)(nil),                      // 103: snapws.v1.Quota
-	(*ListQuotasResponse)(nil),         // 104: snapws.v1.ListQuotasResponse
-	(*Namespace)(nil),                  // 105: snapws.v1.Namespace
-	(*ListNamespacesResponse)(nil),     // 106: snapws.v1.ListNamespacesResponse
-	(*CollectResponse)(nil),            // 107: snapws.v1.CollectResponse
-	(*VerifyResponse)(nil),             // 108: snapws.v1.VerifyResponse
-	(*ClusterStatus)(nil),              // 109: snapws.v1.ClusterStatus
-	(*ListOpenMountsResponse)(nil),     // 110: snapws.v1.ListOpenMountsResponse
-	(*ListContendedPathsResponse)(nil), // 111: snapws.v1.ListContendedPathsResponse
+	(*PathOverrides)(nil),              // 12: snapws.v1.PathOverrides
+	(*MountInfo)(nil),                  // 13: snapws.v1.MountInfo
+	(*CheckRequest)(nil),               // 14: snapws.v1.CheckRequest
+	(*GetStatusRequest)(nil),           // 15: snapws.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 16: snapws.v1.GetStatusResponse
+	(*CommitRequest)(nil),              // 17: snapws.v1.CommitRequest
+	(*CommitResponse)(nil),             // 18: snapws.v1.CommitResponse
+	(*MergeRequest)(nil),               // 19: snapws.v1.MergeRequest
+	(*BeginCommitResponse)(nil),        // 20: snapws.v1.BeginCommitResponse
+	(*AbortCommitRequest)(nil),         // 21: snapws.v1.AbortCommitRequest
+	(*AbortCommitResponse)(nil),        // 22: snapws.v1.AbortCommitResponse
+	(*AcknowledgeCommitRequest)(nil),   // 23: snapws.v1.AcknowledgeCommitRequest
+	(*AcknowledgeCommitResponse)(nil),  // 24: snapws.v1.AcknowledgeCommitResponse
+	(*LookupCommitRequest)(nil),        // 25: snapws.v1.LookupCommitRequest
+	(*LookupCommitResponse)(nil),       // 26: snapws.v1.LookupCommitResponse
+	(*UndeleteRequest)(nil),            // 27: snapws.v1.UndeleteRequest
+	(*RebaseRequest)(nil),              // 28: snapws.v1.RebaseRequest
+	(*RebaseResponse)(nil),             // 29: snapws.v1.RebaseResponse
+	(*UnmountRequest)(nil),             // 30: snapws.v1.UnmountRequest
+	(*UnreportedCommit)(nil),           // 31: snapws.v1.UnreportedCommit
+	(*UnmountResponse)(nil),            // 32: snapws.v1.UnmountResponse
+	(*CancelMountRequest)(nil),         // 33: snapws.v1.CancelMountRequest
+	(*RenewRequest)(nil),               // 34: snapws.v1.RenewRequest
+	(*CheckpointRequest)(nil),          // 35: snapws.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),         // 36: snapws.v1.CheckpointResponse
+	(*CheckpointMountsRequest)(nil),    // 37: snapws.v1.CheckpointMountsRequest
+	(*MountCheckpoint)(nil),            // 38: snapws.v1.MountCheckpoint
+	(*CheckpointMountsResponse)(nil),   // 39: snapws.v1.CheckpointMountsResponse
+	(*DeleteCheckpointRequest)(nil),    // 40: snapws.v1.DeleteCheckpointRequest
+	(*ListMountsRequest)(nil),          // 41: snapws.v1.ListMountsRequest
+	(*ListMountsResponse)(nil),         // 42: snapws.v1.ListMountsResponse
+	(*ListProtectedPathsRequest)(nil),  // 43: snapws.v1.ListProtectedPathsRequest
+	(*ListProtectedPathsResponse)(nil), // 44: snapws.v1.ListProtectedPathsResponse
+	(*SetDrainingRequest)(nil),         // 45: snapws.v1.SetDrainingRequest
+	(*SetDrainingResponse)(nil),        // 46: snapws.v1.SetDrainingResponse
+	(*HoldReservationRequest)(nil),     // 47: snapws.v1.HoldReservationRequest
+	(*HoldReservationResponse)(nil),    // 48: snapws.v1.HoldReservationResponse
+	(*GetProgressRequest)(nil),         // 49: snapws.v1.GetProgressRequest
+	(*Progress)(nil),                   // 50: snapws.v1.Progress
+	(*DiffRequest)(nil),                // 51: snapws.v1.DiffRequest
+	(*DiffResponse)(nil),               // 52: snapws.v1.DiffResponse
+	(*ForkRequest)(nil),                // 53: snapws.v1.ForkRequest
+	(*RestoreRequest)(nil),             // 54: snapws.v1.RestoreRequest
+	(*TagRequest)(nil),                 // 55: snapws.v1.TagRequest
+	(*ConfigureRequest)(nil),           // 56: snapws.v1.ConfigureRequest
+	(*ExportRequest)(nil),              // 57: snapws.v1.ExportRequest
+	(*ExportResponse)(nil),             // 58: snapws.v1.ExportResponse
+	(*ExecutorLocation)(nil),           // 59: snapws.v1.ExecutorLocation
+	(*LocateResponse)(nil),             // 60: snapws.v1.LocateResponse
+	(*GetClusterStatusRequest)(nil),    // 61: snapws.v1.GetClusterStatusRequest
+	(*CheckStopRequest)(nil),           // 62: snapws.v1.CheckStopRequest
+	(*CheckStopResponse)(nil),          // 63: snapws.v1.CheckStopResponse
+	nil,                                // 64: snapws.v1.MountRequest.LabelsEntry
+	nil,                                // 65: snapws.v1.MountInfo.LabelsEntry
+	nil,                                // 66: snapws.v1.MountInfo.TimingsEntry
+	nil,                                // 67: snapws.v1.CommitResponse.TimingsEntry
+	nil,                                // 68: snapws.v1.MountCheckpoint.LabelsEntry
+	(*PathChange)(nil),                 // 69: snapws.v1.PathChange
+	(MergeMode)(0),                     // 70: snapws.v1.MergeMode
+	(*CheckpointInfo)(nil),             // 71: snapws.v1.CheckpointInfo
+	(*Error)(nil),                      // 72: snapws.v1.Error
+	(*PathRules)(nil),                  // 73: snapws.v1.PathRules
+	(*ListCheckpointsRequest)(nil),     // 74: snapws.v1.ListCheckpointsRequest
+	(*ListWorkspacesRequest)(nil),      // 75: snapws.v1.ListWorkspacesRequest
+	(*ReadLogRequest)(nil),             // 76: snapws.v1.ReadLogRequest
+	(*WatchRequest)(nil),               // 77: snapws.v1.WatchRequest
+	(*ListFilesRequest)(nil),           // 78: snapws.v1.ListFilesRequest
+	(*ReadFileRequest)(nil),            // 79: snapws.v1.ReadFileRequest
+	(*UploadRequest)(nil),              // 80: snapws.v1.UploadRequest
+	(*PurgeRequest)(nil),               // 81: snapws.v1.PurgeRequest
+	(*ListUsageRequest)(nil),           // 82: snapws.v1.ListUsageRequest
+	(*UpdateRulesRequest)(nil),         // 83: snapws.v1.UpdateRulesRequest
+	(*UpdateLabelsRequest)(nil),        // 84: snapws.v1.UpdateLabelsRequest
+	(*UpdateConfigurationRequest)(nil), // 85: snapws.v1.UpdateConfigurationRequest
+	(*SetQuotaRequest)(nil),            // 86: snapws.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),          // 87: snapws.v1.ListQuotasRequest
+	(*CreateNamespaceRequest)(nil),     // 88: snapws.v1.CreateNamespaceRequest
+	(*ListNamespacesRequest)(nil),      // 89: snapws.v1.ListNamespacesRequest
+	(*CollectRequest)(nil),             // 90: snapws.v1.CollectRequest
+	(*VerifyRequest)(nil),              // 91: snapws.v1.VerifyRequest
+	(*ListOpenMountsRequest)(nil),      // 92: snapws.v1.ListOpenMountsRequest
+	(*ListContendedPathsRequest)(nil),  // 93: snapws.v1.ListContendedPathsRequest
+	(*ListCheckpointsResponse)(nil),    // 94: snapws.v1.ListCheckpointsResponse
+	(*ListWorkspacesResponse)(nil),     // 95: snapws.v1.ListWorkspacesResponse
+	(*ReadLogResponse)(nil),            // 96: snapws.v1.ReadLogResponse
+	(*GenerationChanges)(nil),          // 97: snapws.v1.GenerationChanges
+	(*ReadPatchResponse)(nil),          // 98: snapws.v1.ReadPatchResponse
+	(*ListFilesResponse)(nil),          // 99: snapws.v1.ListFilesResponse
+	(*ReadFileResponse)(nil),           // 100: snapws.v1.ReadFileResponse
+	(*WorkspaceInfo)(nil),              // 101: snapws.v1.WorkspaceInfo
+	(*PurgeResponse)(nil),              // 102: snapws.v1.PurgeResponse
+	(*ListUsageResponse)(nil),          // 103: snapws.v1.ListUsageResponse
+	(*Quota)(nil),                      // 104: snapws.v1.Quota
+	(*ListQuotasResponse)(nil),         // 105: snapws.v1.ListQuotasResponse
+	(*Namespace)(nil),                  // 106: snapws.v1.Namespace
+	(*ListNamespacesResponse)(nil),     // 107: snapws.v1.ListNamespacesResponse
+	(*CollectResponse)(nil),            // 108: snapws.v1.CollectResponse
+	(*VerifyResponse)(nil),             // 109: snapws.v1.VerifyResponse
+	(*ClusterStatus)(nil),              // 110: snapws.v1.ClusterStatus
+	(*ListOpenMountsResponse)(nil),     // 111: snapws.v1.ListOpenMountsResponse
+	(*ListContendedPathsResponse)(nil), // 112: snapws.v1.ListContendedPathsResponse
 }
 var file_executor_proto_depIdxs = []int32{
 	4,   // 0: snapws.v1.CreateResponse.skipped:type_name -> snapws.v1.SkippedPath
 	4,   // 1: snapws.v1.CompareSourceResponse.skipped:type_name -> snapws.v1.SkippedPath
 	9,   // 2: snapws.v1.MountRequest.owner:type_name -> snapws.v1.Owner
-	63,  // 3: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
+	64,  // 3: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
 	11,  // 4: snapws.v1.MountRequest.run_preconditions:type_name -> snapws.v1.RunPreconditions
-	64,  // 5: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
-	65,  // 6: snapws.v1.MountInfo.timings:type_name -> snapws.v1.MountInfo.TimingsEntry
-	68,  // 7: snapws.v1.GetStatusResponse.changes:type_name -> snapws.v1.PathChange
-	4,   // 8: snapws.v1.GetStatusResponse.skipped:type_name -> snapws.v1.SkippedPath
-	69,  // 9: snapws.v1.CommitRequest.merge:type_name -> snapws.v1.MergeMode
-	0,   // 10: snapws.v1.CommitRequest.replayed_changes:type_name -> snapws.v1.ReplayedChanges
-	4,   // 11: snapws.v1.CommitResponse.skipped:type_name -> snapws.v1.SkippedPath
-	66,  // 12: snapws.v1.CommitResponse.timings:type_name -> snapws.v1.CommitResponse.TimingsEntry
-	16,  // 13: snapws.v1.MergeRequest.options:type_name -> snapws.v1.CommitRequest
-	69,  // 14: snapws.v1.RebaseRequest.merge:type_name -> snapws.v1.MergeMode
-	1,   // 15: snapws.v1.RebaseRequest.deletions:type_name -> snapws.v1.Deletions
-	4,   // 16: snapws.v1.RebaseResponse.skipped:type_name -> snapws.v1.SkippedPath
-	30,  // 17: snapws.v1.UnmountResponse.unreported_commit:type_name -> snapws.v1.UnreportedCommit
-	70,  // 18: snapws.v1.CheckpointResponse.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	4,   // 19: snapws.v1.CheckpointResponse.skipped:type_name -> snapws.v1.SkippedPath
-	67,  // 20: snapws.v1.MountCheckpoint.labels:type_name -> snapws.v1.MountCheckpoint.LabelsEntry
-	70,  // 21: snapws.v1.MountCheckpoint.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	71,  // 22: snapws.v1.MountCheckpoint.error:type_name -> snapws.v1.Error
-	37,  // 23: snapws.v1.CheckpointMountsResponse.mounts:type_name -> snapws.v1.MountCheckpoint
-	12,  // 24: snapws.v1.ListMountsResponse.mounts:type_name -> snapws.v1.MountInfo
-	68,  // 25: snapws.v1.DiffResponse.changes:type_name -> snapws.v1.PathChange
-	72,  // 26: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
-	58,  // 27: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
-	5,   // 28: snapws.v1.ExecutorService.Create:input_type -> snapws.v1.CreateRequest
-	7,   // 29: snapws.v1.ExecutorService.CompareSource:input_type -> snapws.v1.CompareSourceRequest
-	10,  // 30: snapws.v1.ExecutorService.Mount:input_type -> snapws.v1.MountRequest
-	14,  // 31: snapws.v1.ExecutorService.GetStatus:input_type -> snapws.v1.GetStatusRequest
-	16,  // 32: snapws.v1.ExecutorService.BeginCommit:input_type -> snapws.v1.CommitRequest
-	16,  // 33: snapws.v1.ExecutorService.Commit:input_type -> snapws.v1.CommitRequest
-	16,  // 34: snapws.v1.ExecutorService.CommitPaths:input_type -> snapws.v1.CommitRequest
-	22,  // 35: snapws.v1.ExecutorService.AcknowledgeCommit:input_type -> snapws.v1.AcknowledgeCommitRequest
-	20,  // 36: snapws.v1.ExecutorService.AbortCommit:input_type -> snapws.v1.AbortCommitRequest
-	22,  // 37: snapws.v1.ExecutorService.CancelCommit:input_type -> snapws.v1.AcknowledgeCommitRequest
-	24,  // 38: snapws.v1.ExecutorService.LookupCommit:input_type -> snapws.v1.LookupCommitRequest
-	13,  // 39: snapws.v1.ExecutorService.Check:input_type -> snapws.v1.CheckRequest
-	27,  // 40: snapws.v1.ExecutorService.Rebase:input_type -> snapws.v1.RebaseRequest
-	29,  // 41: snapws.v1.ExecutorService.Unmount:input_type -> snapws.v1.UnmountRequest
-	32,  // 42: snapws.v1.ExecutorService.CancelMount:input_type -> snapws.v1.CancelMountRequest
-	33,  // 43: snapws.v1.ExecutorService.Renew:input_type -> snapws.v1.RenewRequest
-	34,  // 44: snapws.v1.ExecutorService.Checkpoint:input_type -> snapws.v1.CheckpointRequest
-	36,  // 45: snapws.v1.ExecutorService.CheckpointMounts:input_type -> snapws.v1.CheckpointMountsRequest
-	73,  // 46: snapws.v1.ExecutorService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
-	39,  // 47: snapws.v1.ExecutorService.DeleteCheckpoint:input_type -> snapws.v1.DeleteCheckpointRequest
-	40,  // 48: snapws.v1.ExecutorService.ListMounts:input_type -> snapws.v1.ListMountsRequest
-	42,  // 49: snapws.v1.ExecutorService.ListProtectedPaths:input_type -> snapws.v1.ListProtectedPathsRequest
-	44,  // 50: snapws.v1.ExecutorService.SetDraining:input_type -> snapws.v1.SetDrainingRequest
-	46,  // 51: snapws.v1.ExecutorService.HoldReservation:input_type -> snapws.v1.HoldReservationRequest
-	48,  // 52: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
-	74,  // 53: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
-	75,  // 54: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
-	50,  // 55: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
-	76,  // 56: snapws.v1.ExecutorService.Watch:input_type -> snapws.v1.WatchRequest
-	50,  // 57: snapws.v1.ExecutorService.ReadPatch:input_type -> snapws.v1.DiffRequest
-	77,  // 58: snapws.v1.ExecutorService.ListFiles:input_type -> snapws.v1.ListFilesRequest
-	78,  // 59: snapws.v1.ExecutorService.ReadFile:input_type -> snapws.v1.ReadFileRequest
-	79,  // 60: snapws.v1.ExecutorService.CommitFiles:input_type -> snapws.v1.UploadRequest
-	79,  // 61: snapws.v1.ExecutorService.Put:input_type -> snapws.v1.UploadRequest
-	18,  // 62: snapws.v1.ExecutorService.Merge:input_type -> snapws.v1.MergeRequest
-	79,  // 63: snapws.v1.ExecutorService.CreateFromTar:input_type -> snapws.v1.UploadRequest
-	52,  // 64: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
-	53,  // 65: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
-	54,  // 66: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
-	2,   // 67: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
-	26,  // 68: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.UndeleteRequest
-	80,  // 69: snapws.v1.ExecutorService.Purge:input_type -> snapws.v1.PurgeRequest
-	81,  // 70: snapws.v1.ExecutorService.ListUsage:input_type -> snapws.v1.ListUsageRequest
-	55,  // 71: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
-	82,  // 72: snapws.v1.ExecutorService.UpdateRules:input_type -> snapws.v1.UpdateRulesRequest
-	83,  // 73: snapws.v1.ExecutorService.UpdateLabels:input_type -> snapws.v1.UpdateLabelsRequest
-	84,  // 74: snapws.v1.ExecutorService.UpdateConfiguration:input_type -> snapws.v1.UpdateConfigurationRequest
-	85,  // 75: snapws.v1.ExecutorService.SetQuota:input_type -> snapws.v1.SetQuotaRequest
-	86,  // 76: snapws.v1.ExecutorService.ListQuotas:input_type -> snapws.v1.ListQuotasRequest
-	87,  // 77: snapws.v1.ExecutorService.CreateNamespace:input_type -> snapws.v1.CreateNamespaceRequest
-	88,  // 78: snapws.v1.ExecutorService.ListNamespaces:input_type -> snapws.v1.ListNamespacesRequest
-	56,  // 79: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
-	2,   // 80: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
-	2,   // 81: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
-	89,  // 82: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
-	90,  // 83: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
-	60,  // 84: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
-	61,  // 85: snapws.v1.ExecutorService.CheckStop:input_type -> snapws.v1.CheckStopRequest
-	91,  // 86: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	92,  // 87: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
-	6,   // 88: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
-	8,   // 89: snapws.v1.ExecutorService.CompareSource:output_type -> snapws.v1.CompareSourceResponse
-	12,  // 90: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
-	15,  // 91: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
-	19,  // 92: snapws.v1.ExecutorService.BeginCommit:output_type -> snapws.v1.BeginCommitResponse
-	17,  // 93: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
-	17,  // 94: snapws.v1.ExecutorService.CommitPaths:output_type -> snapws.v1.CommitResponse
-	23,  // 95: snapws.v1.ExecutorService.AcknowledgeCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
-	21,  // 96: snapws.v1.ExecutorService.AbortCommit:output_type -> snapws.v1.AbortCommitResponse
-	23,  // 97: snapws.v1.ExecutorService.CancelCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
-	25,  // 98: snapws.v1.ExecutorService.LookupCommit:output_type -> snapws.v1.LookupCommitResponse
-	3,   // 99: snapws.v1.ExecutorService.Check:output_type -> snapws.v1.GenerationResponse
-	28,  // 100: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
-	31,  // 101: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
-	31,  // 102: snapws.v1.ExecutorService.CancelMount:output_type -> snapws.v1.UnmountResponse
-	12,  // 103: snapws.v1.ExecutorService.Renew:output_type -> snapws.v1.MountInfo
-	35,  // 104: snapws.v1.ExecutorService.Checkpoint:output_type -> snapws.v1.CheckpointResponse
-	38,  // 105: snapws.v1.ExecutorService.CheckpointMounts:output_type -> snapws.v1.CheckpointMountsResponse
-	93,  // 106: snapws.v1.ExecutorService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
-	70,  // 107: snapws.v1.ExecutorService.DeleteCheckpoint:output_type -> snapws.v1.CheckpointInfo
-	41,  // 108: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
-	43,  // 109: snapws.v1.ExecutorService.ListProtectedPaths:output_type -> snapws.v1.ListProtectedPathsResponse
-	45,  // 110: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
-	47,  // 111: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
-	49,  // 112: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
-	94,  // 113: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	95,  // 114: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	51,  // 115: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
-	96,  // 116: snapws.v1.ExecutorService.Watch:output_type -> snapws.v1.GenerationChanges
-	97,  // 117: snapws.v1.ExecutorService.ReadPatch:output_type -> snapws.v1.ReadPatchResponse
-	98,  // 118: snapws.v1.ExecutorService.ListFiles:output_type -> snapws.v1.ListFilesResponse
-	99,  // 119: snapws.v1.ExecutorService.ReadFile:output_type -> snapws.v1.ReadFileResponse
-	17,  // 120: snapws.v1.ExecutorService.CommitFiles:output_type -> snapws.v1.CommitResponse
-	17,  // 121: snapws.v1.ExecutorService.Put:output_type -> snapws.v1.CommitResponse
-	17,  // 122: snapws.v1.ExecutorService.Merge:output_type -> snapws.v1.CommitResponse
-	6,   // 123: snapws.v1.ExecutorService.CreateFromTar:output_type -> snapws.v1.CreateResponse
-	6,   // 124: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
-	3,   // 125: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
-	3,   // 126: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
-	100, // 127: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
-	100, // 128: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
-	101, // 129: snapws.v1.ExecutorService.Purge:output_type -> snapws.v1.PurgeResponse
-	102, // 130: snapws.v1.ExecutorService.ListUsage:output_type -> snapws.v1.ListUsageResponse
-	72,  // 131: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
-	72,  // 132: snapws.v1.ExecutorService.UpdateRules:output_type -> snapws.v1.PathRules
-	72,  // 133: snapws.v1.ExecutorService.UpdateLabels:output_type -> snapws.v1.PathRules
-	72,  // 134: snapws.v1.ExecutorService.UpdateConfiguration:output_type -> snapws.v1.PathRules
-	103, // 135: snapws.v1.ExecutorService.SetQuota:output_type -> snapws.v1.Quota
-	104, // 136: snapws.v1.ExecutorService.ListQuotas:output_type -> snapws.v1.ListQuotasResponse
-	105, // 137: snapws.v1.ExecutorService.CreateNamespace:output_type -> snapws.v1.Namespace
-	106, // 138: snapws.v1.ExecutorService.ListNamespaces:output_type -> snapws.v1.ListNamespacesResponse
-	57,  // 139: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
-	3,   // 140: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
-	59,  // 141: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
-	107, // 142: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
-	108, // 143: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
-	109, // 144: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
-	62,  // 145: snapws.v1.ExecutorService.CheckStop:output_type -> snapws.v1.CheckStopResponse
-	110, // 146: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	111, // 147: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
-	88,  // [88:148] is the sub-list for method output_type
-	28,  // [28:88] is the sub-list for method input_type
-	28,  // [28:28] is the sub-list for extension type_name
-	28,  // [28:28] is the sub-list for extension extendee
-	0,   // [0:28] is the sub-list for field type_name
+	12,  // 5: snapws.v1.MountRequest.run_overrides:type_name -> snapws.v1.PathOverrides
+	65,  // 6: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
+	66,  // 7: snapws.v1.MountInfo.timings:type_name -> snapws.v1.MountInfo.TimingsEntry
+	69,  // 8: snapws.v1.GetStatusResponse.changes:type_name -> snapws.v1.PathChange
+	4,   // 9: snapws.v1.GetStatusResponse.skipped:type_name -> snapws.v1.SkippedPath
+	70,  // 10: snapws.v1.CommitRequest.merge:type_name -> snapws.v1.MergeMode
+	0,   // 11: snapws.v1.CommitRequest.replayed_changes:type_name -> snapws.v1.ReplayedChanges
+	4,   // 12: snapws.v1.CommitResponse.skipped:type_name -> snapws.v1.SkippedPath
+	67,  // 13: snapws.v1.CommitResponse.timings:type_name -> snapws.v1.CommitResponse.TimingsEntry
+	17,  // 14: snapws.v1.MergeRequest.options:type_name -> snapws.v1.CommitRequest
+	70,  // 15: snapws.v1.RebaseRequest.merge:type_name -> snapws.v1.MergeMode
+	1,   // 16: snapws.v1.RebaseRequest.deletions:type_name -> snapws.v1.Deletions
+	4,   // 17: snapws.v1.RebaseResponse.skipped:type_name -> snapws.v1.SkippedPath
+	31,  // 18: snapws.v1.UnmountResponse.unreported_commit:type_name -> snapws.v1.UnreportedCommit
+	71,  // 19: snapws.v1.CheckpointResponse.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	4,   // 20: snapws.v1.CheckpointResponse.skipped:type_name -> snapws.v1.SkippedPath
+	68,  // 21: snapws.v1.MountCheckpoint.labels:type_name -> snapws.v1.MountCheckpoint.LabelsEntry
+	71,  // 22: snapws.v1.MountCheckpoint.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	72,  // 23: snapws.v1.MountCheckpoint.error:type_name -> snapws.v1.Error
+	38,  // 24: snapws.v1.CheckpointMountsResponse.mounts:type_name -> snapws.v1.MountCheckpoint
+	13,  // 25: snapws.v1.ListMountsResponse.mounts:type_name -> snapws.v1.MountInfo
+	69,  // 26: snapws.v1.DiffResponse.changes:type_name -> snapws.v1.PathChange
+	73,  // 27: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
+	59,  // 28: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
+	5,   // 29: snapws.v1.ExecutorService.Create:input_type -> snapws.v1.CreateRequest
+	7,   // 30: snapws.v1.ExecutorService.CompareSource:input_type -> snapws.v1.CompareSourceRequest
+	10,  // 31: snapws.v1.ExecutorService.Mount:input_type -> snapws.v1.MountRequest
+	15,  // 32: snapws.v1.ExecutorService.GetStatus:input_type -> snapws.v1.GetStatusRequest
+	17,  // 33: snapws.v1.ExecutorService.BeginCommit:input_type -> snapws.v1.CommitRequest
+	17,  // 34: snapws.v1.ExecutorService.Commit:input_type -> snapws.v1.CommitRequest
+	17,  // 35: snapws.v1.ExecutorService.CommitPaths:input_type -> snapws.v1.CommitRequest
+	23,  // 36: snapws.v1.ExecutorService.AcknowledgeCommit:input_type -> snapws.v1.AcknowledgeCommitRequest
+	21,  // 37: snapws.v1.ExecutorService.AbortCommit:input_type -> snapws.v1.AbortCommitRequest
+	23,  // 38: snapws.v1.ExecutorService.CancelCommit:input_type -> snapws.v1.AcknowledgeCommitRequest
+	25,  // 39: snapws.v1.ExecutorService.LookupCommit:input_type -> snapws.v1.LookupCommitRequest
+	14,  // 40: snapws.v1.ExecutorService.Check:input_type -> snapws.v1.CheckRequest
+	28,  // 41: snapws.v1.ExecutorService.Rebase:input_type -> snapws.v1.RebaseRequest
+	30,  // 42: snapws.v1.ExecutorService.Unmount:input_type -> snapws.v1.UnmountRequest
+	33,  // 43: snapws.v1.ExecutorService.CancelMount:input_type -> snapws.v1.CancelMountRequest
+	34,  // 44: snapws.v1.ExecutorService.Renew:input_type -> snapws.v1.RenewRequest
+	35,  // 45: snapws.v1.ExecutorService.Checkpoint:input_type -> snapws.v1.CheckpointRequest
+	37,  // 46: snapws.v1.ExecutorService.CheckpointMounts:input_type -> snapws.v1.CheckpointMountsRequest
+	74,  // 47: snapws.v1.ExecutorService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
+	40,  // 48: snapws.v1.ExecutorService.DeleteCheckpoint:input_type -> snapws.v1.DeleteCheckpointRequest
+	41,  // 49: snapws.v1.ExecutorService.ListMounts:input_type -> snapws.v1.ListMountsRequest
+	43,  // 50: snapws.v1.ExecutorService.ListProtectedPaths:input_type -> snapws.v1.ListProtectedPathsRequest
+	45,  // 51: snapws.v1.ExecutorService.SetDraining:input_type -> snapws.v1.SetDrainingRequest
+	47,  // 52: snapws.v1.ExecutorService.HoldReservation:input_type -> snapws.v1.HoldReservationRequest
+	49,  // 53: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
+	75,  // 54: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
+	76,  // 55: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
+	51,  // 56: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
+	77,  // 57: snapws.v1.ExecutorService.Watch:input_type -> snapws.v1.WatchRequest
+	51,  // 58: snapws.v1.ExecutorService.ReadPatch:input_type -> snapws.v1.DiffRequest
+	78,  // 59: snapws.v1.ExecutorService.ListFiles:input_type -> snapws.v1.ListFilesRequest
+	79,  // 60: snapws.v1.ExecutorService.ReadFile:input_type -> snapws.v1.ReadFileRequest
+	80,  // 61: snapws.v1.ExecutorService.CommitFiles:input_type -> snapws.v1.UploadRequest
+	80,  // 62: snapws.v1.ExecutorService.Put:input_type -> snapws.v1.UploadRequest
+	19,  // 63: snapws.v1.ExecutorService.Merge:input_type -> snapws.v1.MergeRequest
+	80,  // 64: snapws.v1.ExecutorService.CreateFromTar:input_type -> snapws.v1.UploadRequest
+	53,  // 65: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
+	54,  // 66: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
+	55,  // 67: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
+	2,   // 68: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
+	27,  // 69: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.UndeleteRequest
+	81,  // 70: snapws.v1.ExecutorService.Purge:input_type -> snapws.v1.PurgeRequest
+	82,  // 71: snapws.v1.ExecutorService.ListUsage:input_type -> snapws.v1.ListUsageRequest
+	56,  // 72: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
+	83,  // 73: snapws.v1.ExecutorService.UpdateRules:input_type -> snapws.v1.UpdateRulesRequest
+	84,  // 74: snapws.v1.ExecutorService.UpdateLabels:input_type -> snapws.v1.UpdateLabelsRequest
+	85,  // 75: snapws.v1.ExecutorService.UpdateConfiguration:input_type -> snapws.v1.UpdateConfigurationRequest
+	86,  // 76: snapws.v1.ExecutorService.SetQuota:input_type -> snapws.v1.SetQuotaRequest
+	87,  // 77: snapws.v1.ExecutorService.ListQuotas:input_type -> snapws.v1.ListQuotasRequest
+	88,  // 78: snapws.v1.ExecutorService.CreateNamespace:input_type -> snapws.v1.CreateNamespaceRequest
+	89,  // 79: snapws.v1.ExecutorService.ListNamespaces:input_type -> snapws.v1.ListNamespacesRequest
+	57,  // 80: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
+	2,   // 81: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
+	2,   // 82: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
+	90,  // 83: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
+	91,  // 84: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
+	61,  // 85: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
+	62,  // 86: snapws.v1.ExecutorService.CheckStop:input_type -> snapws.v1.CheckStopRequest
+	92,  // 87: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	93,  // 88: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
+	6,   // 89: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
+	8,   // 90: snapws.v1.ExecutorService.CompareSource:output_type -> snapws.v1.CompareSourceResponse
+	13,  // 91: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
+	16,  // 92: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
+	20,  // 93: snapws.v1.ExecutorService.BeginCommit:output_type -> snapws.v1.BeginCommitResponse
+	18,  // 94: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
+	18,  // 95: snapws.v1.ExecutorService.CommitPaths:output_type -> snapws.v1.CommitResponse
+	24,  // 96: snapws.v1.ExecutorService.AcknowledgeCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
+	22,  // 97: snapws.v1.ExecutorService.AbortCommit:output_type -> snapws.v1.AbortCommitResponse
+	24,  // 98: snapws.v1.ExecutorService.CancelCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
+	26,  // 99: snapws.v1.ExecutorService.LookupCommit:output_type -> snapws.v1.LookupCommitResponse
+	3,   // 100: snapws.v1.ExecutorService.Check:output_type -> snapws.v1.GenerationResponse
+	29,  // 101: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
+	32,  // 102: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
+	32,  // 103: snapws.v1.ExecutorService.CancelMount:output_type -> snapws.v1.UnmountResponse
+	13,  // 104: snapws.v1.ExecutorService.Renew:output_type -> snapws.v1.MountInfo
+	36,  // 105: snapws.v1.ExecutorService.Checkpoint:output_type -> snapws.v1.CheckpointResponse
+	39,  // 106: snapws.v1.ExecutorService.CheckpointMounts:output_type -> snapws.v1.CheckpointMountsResponse
+	94,  // 107: snapws.v1.ExecutorService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
+	71,  // 108: snapws.v1.ExecutorService.DeleteCheckpoint:output_type -> snapws.v1.CheckpointInfo
+	42,  // 109: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
+	44,  // 110: snapws.v1.ExecutorService.ListProtectedPaths:output_type -> snapws.v1.ListProtectedPathsResponse
+	46,  // 111: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
+	48,  // 112: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
+	50,  // 113: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
+	95,  // 114: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	96,  // 115: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	52,  // 116: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
+	97,  // 117: snapws.v1.ExecutorService.Watch:output_type -> snapws.v1.GenerationChanges
+	98,  // 118: snapws.v1.ExecutorService.ReadPatch:output_type -> snapws.v1.ReadPatchResponse
+	99,  // 119: snapws.v1.ExecutorService.ListFiles:output_type -> snapws.v1.ListFilesResponse
+	100, // 120: snapws.v1.ExecutorService.ReadFile:output_type -> snapws.v1.ReadFileResponse
+	18,  // 121: snapws.v1.ExecutorService.CommitFiles:output_type -> snapws.v1.CommitResponse
+	18,  // 122: snapws.v1.ExecutorService.Put:output_type -> snapws.v1.CommitResponse
+	18,  // 123: snapws.v1.ExecutorService.Merge:output_type -> snapws.v1.CommitResponse
+	6,   // 124: snapws.v1.ExecutorService.CreateFromTar:output_type -> snapws.v1.CreateResponse
+	6,   // 125: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
+	3,   // 126: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
+	3,   // 127: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
+	101, // 128: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
+	101, // 129: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
+	102, // 130: snapws.v1.ExecutorService.Purge:output_type -> snapws.v1.PurgeResponse
+	103, // 131: snapws.v1.ExecutorService.ListUsage:output_type -> snapws.v1.ListUsageResponse
+	73,  // 132: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
+	73,  // 133: snapws.v1.ExecutorService.UpdateRules:output_type -> snapws.v1.PathRules
+	73,  // 134: snapws.v1.ExecutorService.UpdateLabels:output_type -> snapws.v1.PathRules
+	73,  // 135: snapws.v1.ExecutorService.UpdateConfiguration:output_type -> snapws.v1.PathRules
+	104, // 136: snapws.v1.ExecutorService.SetQuota:output_type -> snapws.v1.Quota
+	105, // 137: snapws.v1.ExecutorService.ListQuotas:output_type -> snapws.v1.ListQuotasResponse
+	106, // 138: snapws.v1.ExecutorService.CreateNamespace:output_type -> snapws.v1.Namespace
+	107, // 139: snapws.v1.ExecutorService.ListNamespaces:output_type -> snapws.v1.ListNamespacesResponse
+	58,  // 140: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
+	3,   // 141: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
+	60,  // 142: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
+	108, // 143: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
+	109, // 144: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
+	110, // 145: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
+	63,  // 146: snapws.v1.ExecutorService.CheckStop:output_type -> snapws.v1.CheckStopResponse
+	111, // 147: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	112, // 148: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
+	89,  // [89:149] is the sub-list for method output_type
+	29,  // [29:89] is the sub-list for method input_type
+	29,  // [29:29] is the sub-list for extension type_name
+	29,  // [29:29] is the sub-list for extension extendee
+	0,   // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_executor_proto_init() }
@@ -4803,15 +4872,15 @@ func file_executor_proto_init() {
 	file_storage_proto_init()
 	file_usage_proto_init()
 	file_watch_proto_init()
-	file_executor_proto_msgTypes[31].OneofWrappers = []any{}
-	file_executor_proto_msgTypes[53].OneofWrappers = []any{}
+	file_executor_proto_msgTypes[32].OneofWrappers = []any{}
+	file_executor_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_executor_proto_rawDesc), len(file_executor_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   66,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -87,6 +87,7 @@ type LocalMount struct {
 	GenerationId []byte `protobuf:"bytes,120,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	// As in MountRequest, with those of its checkpoint.
 	RunPreconditions *RunPreconditions `protobuf:"bytes,140,opt,name=run_preconditions,json=runPreconditions,proto3" json:"run_preconditions,omitempty"`
+	RunOverrides     *PathOverrides    `protobuf:"bytes,200,opt,name=run_overrides,json=runOverrides,proto3" json:"run_overrides,omitempty"`
 	// As in MountRequest.
 	RequiresReview bool `protobuf:"varint,142,opt,name=requires_review,json=requiresReview,proto3" json:"requires_review,omitempty"`
 	// The boot and superblock under which the mount was last recovered, if they differ from those of its creation.
@@ -405,6 +406,13 @@ func (x *LocalMount) GetGenerationId() []byte {
 func (x *LocalMount) GetRunPreconditions() *RunPreconditions {
 	if x != nil {
 		return x.RunPreconditions
+	}
+	return nil
+}
+
+func (x *LocalMount) GetRunOverrides() *PathOverrides {
+	if x != nil {
+		return x.RunOverrides
 	}
 	return nil
 }
@@ -763,6 +771,7 @@ type CheckpointDescription struct {
 	Fence []string `protobuf:"bytes,100,rep,name=fence,proto3" json:"fence,omitempty"`
 	// As in LocalMount.
 	RunPreconditions *RunPreconditions `protobuf:"bytes,140,opt,name=run_preconditions,json=runPreconditions,proto3" json:"run_preconditions,omitempty"`
+	RunOverrides     *PathOverrides    `protobuf:"bytes,200,opt,name=run_overrides,json=runOverrides,proto3" json:"run_overrides,omitempty"`
 	// As in CheckpointInfo.
 	IsProposal    bool          `protobuf:"varint,141,opt,name=is_proposal,json=isProposal,proto3" json:"is_proposal,omitempty"`
 	TrackedReads  *TrackedReads `protobuf:"bytes,180,opt,name=tracked_reads,json=trackedReads,proto3" json:"tracked_reads,omitempty"`
@@ -880,6 +889,13 @@ func (x *CheckpointDescription) GetFence() []string {
 func (x *CheckpointDescription) GetRunPreconditions() *RunPreconditions {
 	if x != nil {
 		return x.RunPreconditions
+	}
+	return nil
+}
+
+func (x *CheckpointDescription) GetRunOverrides() *PathOverrides {
+	if x != nil {
+		return x.RunOverrides
 	}
 	return nil
 }
@@ -1239,8 +1255,12 @@ type CommitState struct {
 	Moves []*Move `protobuf:"bytes,101,rep,name=moves,proto3" json:"moves,omitempty"`
 	// The ID of last_generation.
 	LastGenerationId []byte `protobuf:"bytes,120,opt,name=last_generation_id,json=lastGenerationId,proto3" json:"last_generation_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Storage has omitted regenerable changes since the mount's last rebase, and so would omit any later one.
+	OmitsOutputs bool `protobuf:"varint,200,opt,name=omits_outputs,json=omitsOutputs,proto3" json:"omits_outputs,omitempty"`
+	// Those of the commits that have not succeeded. What they would save counts as unsaved work, until a commit succeeds.
+	RequestedOverrides *PathOverrides `protobuf:"bytes,201,opt,name=requested_overrides,json=requestedOverrides,proto3" json:"requested_overrides,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CommitState) Reset() {
@@ -1381,6 +1401,20 @@ func (x *CommitState) GetMoves() []*Move {
 func (x *CommitState) GetLastGenerationId() []byte {
 	if x != nil {
 		return x.LastGenerationId
+	}
+	return nil
+}
+
+func (x *CommitState) GetOmitsOutputs() bool {
+	if x != nil {
+		return x.OmitsOutputs
+	}
+	return false
+}
+
+func (x *CommitState) GetRequestedOverrides() *PathOverrides {
+	if x != nil {
+		return x.RequestedOverrides
 	}
 	return nil
 }
@@ -1621,7 +1655,7 @@ var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
 	"\n" +
-	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xea\r\n" +
+	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xaa\x0e\n" +
 	"\n" +
 	"LocalMount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -1674,7 +1708,8 @@ const file_mount_proto_rawDesc = "" +
 	"\fis_unmounted\x18] \x01(\bR\visUnmounted\x12\x14\n" +
 	"\x05fence\x18d \x03(\tR\x05fence\x12#\n" +
 	"\rgeneration_id\x18x \x01(\fR\fgenerationId\x12I\n" +
-	"\x11run_preconditions\x18\x8c\x01 \x01(\v2\x1b.snapws.v1.RunPreconditionsR\x10runPreconditions\x12(\n" +
+	"\x11run_preconditions\x18\x8c\x01 \x01(\v2\x1b.snapws.v1.RunPreconditionsR\x10runPreconditions\x12>\n" +
+	"\rrun_overrides\x18\xc8\x01 \x01(\v2\x18.snapws.v1.PathOverridesR\frunOverrides\x12(\n" +
 	"\x0frequires_review\x18\x8e\x01 \x01(\bR\x0erequiresReview\x12\x1f\n" +
 	"\n" +
 	"attachment\x18\xad\x01 \x01(\tR\n" +
@@ -1719,7 +1754,7 @@ const file_mount_proto_rawDesc = "" +
 	"\fis_time_only\x18\n" +
 	" \x01(\bR\n" +
 	"isTimeOnly\x12\x19\n" +
-	"\bis_whole\x18\x1e \x01(\bR\aisWhole\"\x91\x06\n" +
+	"\bis_whole\x18\x1e \x01(\bR\aisWhole\"\xd1\x06\n" +
 	"\x15CheckpointDescription\x12*\n" +
 	"\achanges\x18\x01 \x03(\v2\x10.snapws.v1.EntryR\achanges\x12*\n" +
 	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x12,\n" +
@@ -1735,7 +1770,8 @@ const file_mount_proto_rawDesc = "" +
 	"\fexempt_files\x18\t \x03(\v21.snapws.v1.CheckpointDescription.ExemptFilesEntryR\vexemptFiles\x12/\n" +
 	"\alayouts\x18\x1e \x03(\v2\x15.snapws.v1.FileLayoutR\alayouts\x12\x14\n" +
 	"\x05fence\x18d \x03(\tR\x05fence\x12I\n" +
-	"\x11run_preconditions\x18\x8c\x01 \x01(\v2\x1b.snapws.v1.RunPreconditionsR\x10runPreconditions\x12 \n" +
+	"\x11run_preconditions\x18\x8c\x01 \x01(\v2\x1b.snapws.v1.RunPreconditionsR\x10runPreconditions\x12>\n" +
+	"\rrun_overrides\x18\xc8\x01 \x01(\v2\x18.snapws.v1.PathOverridesR\frunOverrides\x12 \n" +
 	"\vis_proposal\x18\x8d\x01 \x01(\bR\n" +
 	"isProposal\x12=\n" +
 	"\rtracked_reads\x18\xb4\x01 \x01(\v2\x17.snapws.v1.TrackedReadsR\ftrackedReads\x1a>\n" +
@@ -1768,7 +1804,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x11has_inherited_key\x18\x04 \x01(\bR\x0fhasInheritedKey\x124\n" +
 	"\x16has_unknown_conditions\x18\x05 \x01(\bR\x14hasUnknownConditions\x12?\n" +
 	"\x0equeued_request\x18\a \x01(\v2\x18.snapws.v1.CommitRequestR\rqueuedRequest\x126\n" +
-	"\x17only_acknowledgement_id\x18\b \x01(\tR\x15onlyAcknowledgementIdJ\x04\b\x06\x10\a\"\xd5\x06\n" +
+	"\x17only_acknowledgement_id\x18\b \x01(\tR\x15onlyAcknowledgementIdJ\x04\b\x06\x10\a\"\xc7\a\n" +
 	"\vCommitState\x12'\n" +
 	"\x0flast_generation\x18\x01 \x01(\x04R\x0elastGeneration\x12\x1d\n" +
 	"\n" +
@@ -1789,7 +1825,9 @@ const file_mount_proto_rawDesc = "" +
 	"\x15is_request_unexecuted\x18\x1a \x01(\bR\x13isRequestUnexecuted\x12A\n" +
 	"\x1dlast_generation_before_rebase\x18\x18 \x01(\x04R\x1alastGenerationBeforeRebase\x12%\n" +
 	"\x05moves\x18e \x03(\v2\x0f.snapws.v1.MoveR\x05moves\x12,\n" +
-	"\x12last_generation_id\x18x \x01(\fR\x10lastGenerationIdJ\x04\b\x1f\x10 J\x04\b\x16\x10\x17\"]\n" +
+	"\x12last_generation_id\x18x \x01(\fR\x10lastGenerationId\x12$\n" +
+	"\romits_outputs\x18\xc8\x01 \x01(\bR\fomitsOutputs\x12J\n" +
+	"\x13requested_overrides\x18\xc9\x01 \x01(\v2\x18.snapws.v1.PathOverridesR\x12requestedOverridesJ\x04\b\x1f\x10 J\x04\b\x16\x10\x17\"]\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\fR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\fR\x06target\x12%\n" +
@@ -1845,13 +1883,14 @@ var file_mount_proto_goTypes = []any{
 	(*Owner)(nil),                 // 17: snapws.v1.Owner
 	(*MountRequest)(nil),          // 18: snapws.v1.MountRequest
 	(*RunPreconditions)(nil),      // 19: snapws.v1.RunPreconditions
-	(*Entry)(nil),                 // 20: snapws.v1.Entry
-	(ChangeRole)(0),               // 21: snapws.v1.ChangeRole
-	(*Command)(nil),               // 22: snapws.v1.Command
-	(*CommitResponse)(nil),        // 23: snapws.v1.CommitResponse
-	(*PathRules)(nil),             // 24: snapws.v1.PathRules
-	(*Error)(nil),                 // 25: snapws.v1.Error
-	(*CommitRequest)(nil),         // 26: snapws.v1.CommitRequest
+	(*PathOverrides)(nil),         // 20: snapws.v1.PathOverrides
+	(*Entry)(nil),                 // 21: snapws.v1.Entry
+	(ChangeRole)(0),               // 22: snapws.v1.ChangeRole
+	(*Command)(nil),               // 23: snapws.v1.Command
+	(*CommitResponse)(nil),        // 24: snapws.v1.CommitResponse
+	(*PathRules)(nil),             // 25: snapws.v1.PathRules
+	(*Error)(nil),                 // 26: snapws.v1.Error
+	(*CommitRequest)(nil),         // 27: snapws.v1.CommitRequest
 }
 var file_mount_proto_depIdxs = []int32{
 	16, // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
@@ -1861,39 +1900,42 @@ var file_mount_proto_depIdxs = []int32{
 	14, // 4: snapws.v1.LocalMount.exempt_files:type_name -> snapws.v1.LocalMount.ExemptFilesEntry
 	18, // 5: snapws.v1.LocalMount.request:type_name -> snapws.v1.MountRequest
 	19, // 6: snapws.v1.LocalMount.run_preconditions:type_name -> snapws.v1.RunPreconditions
-	1,  // 7: snapws.v1.LocalMount.tracked_reads:type_name -> snapws.v1.TrackedReads
-	20, // 8: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
-	21, // 9: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
-	22, // 10: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
-	2,  // 11: snapws.v1.PendingCommit.saved_paths:type_name -> snapws.v1.SavedPath
-	23, // 12: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
-	20, // 13: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
-	24, // 14: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
-	9,  // 15: snapws.v1.CheckpointDescription.state:type_name -> snapws.v1.CommitState
-	2,  // 16: snapws.v1.CheckpointDescription.saved_paths:type_name -> snapws.v1.SavedPath
-	6,  // 17: snapws.v1.CheckpointDescription.directories:type_name -> snapws.v1.DirectoryLocation
-	15, // 18: snapws.v1.CheckpointDescription.exempt_files:type_name -> snapws.v1.CheckpointDescription.ExemptFilesEntry
-	5,  // 19: snapws.v1.CheckpointDescription.layouts:type_name -> snapws.v1.FileLayout
-	19, // 20: snapws.v1.CheckpointDescription.run_preconditions:type_name -> snapws.v1.RunPreconditions
-	1,  // 21: snapws.v1.CheckpointDescription.tracked_reads:type_name -> snapws.v1.TrackedReads
-	23, // 22: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
-	25, // 23: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
-	26, // 24: snapws.v1.CommitOutcome.preconditions:type_name -> snapws.v1.CommitRequest
-	26, // 25: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
-	25, // 26: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
-	26, // 27: snapws.v1.OpenRequest.queued_request:type_name -> snapws.v1.CommitRequest
-	3,  // 28: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
-	7,  // 29: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
-	8,  // 30: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
-	7,  // 31: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
-	12, // 32: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
-	11, // 33: snapws.v1.CommitState.copy_groups:type_name -> snapws.v1.CopyGroups
-	10, // 34: snapws.v1.CommitState.moves:type_name -> snapws.v1.Move
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	20, // 7: snapws.v1.LocalMount.run_overrides:type_name -> snapws.v1.PathOverrides
+	1,  // 8: snapws.v1.LocalMount.tracked_reads:type_name -> snapws.v1.TrackedReads
+	21, // 9: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
+	22, // 10: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
+	23, // 11: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
+	2,  // 12: snapws.v1.PendingCommit.saved_paths:type_name -> snapws.v1.SavedPath
+	24, // 13: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
+	21, // 14: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
+	25, // 15: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
+	9,  // 16: snapws.v1.CheckpointDescription.state:type_name -> snapws.v1.CommitState
+	2,  // 17: snapws.v1.CheckpointDescription.saved_paths:type_name -> snapws.v1.SavedPath
+	6,  // 18: snapws.v1.CheckpointDescription.directories:type_name -> snapws.v1.DirectoryLocation
+	15, // 19: snapws.v1.CheckpointDescription.exempt_files:type_name -> snapws.v1.CheckpointDescription.ExemptFilesEntry
+	5,  // 20: snapws.v1.CheckpointDescription.layouts:type_name -> snapws.v1.FileLayout
+	19, // 21: snapws.v1.CheckpointDescription.run_preconditions:type_name -> snapws.v1.RunPreconditions
+	20, // 22: snapws.v1.CheckpointDescription.run_overrides:type_name -> snapws.v1.PathOverrides
+	1,  // 23: snapws.v1.CheckpointDescription.tracked_reads:type_name -> snapws.v1.TrackedReads
+	24, // 24: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
+	26, // 25: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
+	27, // 26: snapws.v1.CommitOutcome.preconditions:type_name -> snapws.v1.CommitRequest
+	27, // 27: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
+	26, // 28: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
+	27, // 29: snapws.v1.OpenRequest.queued_request:type_name -> snapws.v1.CommitRequest
+	3,  // 30: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
+	7,  // 31: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
+	8,  // 32: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
+	7,  // 33: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
+	12, // 34: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
+	11, // 35: snapws.v1.CommitState.copy_groups:type_name -> snapws.v1.CopyGroups
+	10, // 36: snapws.v1.CommitState.moves:type_name -> snapws.v1.Move
+	20, // 37: snapws.v1.CommitState.requested_overrides:type_name -> snapws.v1.PathOverrides
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_mount_proto_init() }

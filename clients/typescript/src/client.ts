@@ -155,6 +155,8 @@ export class Client extends WorkspaceClient {
       shared.merge,
       shared.message,
       shared.author,
+      shared.savedPaths?.length,
+      shared.omittedPaths?.length,
     ].some(Boolean);
     let method: FinalCall["method"] | undefined;
     try {

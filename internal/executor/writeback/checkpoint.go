@@ -43,6 +43,7 @@ type CheckpointOptions struct {
 // HasUnsavedWork reports whether capture has a change that status lists, or the next commit must report an earlier one's result.
 func (l *CommitState) HasUnsavedWork(ctx context.Context, capture *snapshot.Capture) (bool, error) {
 	capture = new(*capture)
+	capture.Included = l.getUnsavedSelection()
 	changes, _, private, err := l.findUnsavedChanges(ctx, capture)
 	hasChanges := len(changes) > 0 || len(l.describeRevertedReplays(capture, changes)) > 0
 	return hasChanges || l.DescribeUnacknowledged() != nil || len(l.findSavedTouches(ctx, capture, private)) > 0, err
@@ -167,6 +168,7 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 		entries, description.Changes = append(entries, entry), append(description.Changes, entry.ToProto())
 	}
 	description.RunPreconditions, description.TrackedReads = l.record.GetRunPreconditions(), l.readTrackedReads()
+	description.RunOverrides = l.record.GetRunOverrides()
 	description.Layouts = capture.ListFileLayouts(entries)
 	l.verifyReplacedChunks(changes)
 	if damage := l.base.CheckIntegrity(); damage != nil {

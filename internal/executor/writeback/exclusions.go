@@ -76,7 +76,9 @@ func (l *CommitState) findExcludedPaths(
 // Capture captures mount without reading the paths that a commit would exclude.
 func (l *CommitState) Capture(ctx context.Context, mount snapshot.Capturer, options snapshot.CaptureOptions) (*snapshot.Capture, error) {
 	progress.From(ctx).Enter(progress.PhaseScan)
-	options = l.AddCaptureOptions(options)
+	if options = l.AddCaptureOptions(options); options.Included == nil {
+		options.Included = l.getUnsavedSelection()
+	}
 	if !l.rules.HasExcludeRules() {
 		return mount.Capture(ctx, options)
 	}

@@ -44,8 +44,7 @@ func (p *Proposal) Merge(ctx context.Context, merge *pb.MergeRequest, files *spo
 	if err != nil {
 		return nil, err
 	}
-	joined := commitfsm.JoinPreconditions(request, p.description.GetRunPreconditions())
-	request.RequireHead, request.RequireUnchanged = joined.GetRequireHead(), joined.GetRequireUnchanged()
+	request = AddRunOptions(request, p.description)
 	if err := p.checkFence(request); err != nil {
 		return nil, err
 	}
@@ -82,11 +81,11 @@ func (p *Proposal) inheritOpenRequest(ctx context.Context, request *pb.CommitReq
 	switch {
 	case first == nil && err != nil:
 		return nil, err
-	case err != nil: // The key names a conflict or another operation, so no rerun can save the work with it.
+	case first.GetError() != nil: // The key names a conflict or another operation, so no rerun can save the work with it.
 		inherited.RequestKey = request.GetRequestKey()
 		return inherited, nil
 	case !isSameRequest:
-		return nil, apierror.New(apierror.InvalidArgument, "%s is not merged: its mount had sent its changes with request ID %q, which a rerun can also save them with; "+
+		return nil, apierror.New(apierror.InvalidArgument, "%s is not merged: its mount had sent its changes with request ID %q, which a rerun may use; "+
 			"merge it with that request ID and without --path, or resume it with `snapws mount --checkpoint`", p.name, key)
 	case p.isDryRun && first == nil:
 		inherited.RequestKey = ""

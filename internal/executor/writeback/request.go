@@ -98,11 +98,11 @@ func (l *CommitState) KeepRequests(previous *CommitState, plan *RebasePlan) erro
 		return err
 	}
 	state := l.newState()
-	state.LastGenerationBeforeRebase = previous.getLastOwnGeneration()
+	state.LastGenerationBeforeRebase, state.RequestedOverrides = previous.getLastOwnGeneration(), previous.state.GetRequestedOverrides()
 	resumedPaths := previous.listResumedPaths(plan, l.savedTree)
 	protocol := previous.protocol.WithDuplicates(previous.rebaseSuperseding(plan.capturedTree, plan.Changes))
 	if protocol.Phase() == commitfsm.Idle && protocol.Duplicates() == nil && !protocol.HasAbortedTicket() &&
-		state.LastGenerationBeforeRebase == 0 && len(resumedPaths) == 0 {
+		state.LastGenerationBeforeRebase == 0 && state.RequestedOverrides == nil && len(resumedPaths) == 0 {
 		return nil
 	}
 	return l.updateProtocol(protocol, mountstore.Update{State: state, SavedPaths: resumedPaths}, mountstore.Synced)

@@ -47,7 +47,8 @@ func (c *commit) resolveRejection(ctx context.Context, rejection error) (*pb.Com
 	return nil, c.explainRefusal(rejection)
 }
 
-// replayFirstResult sends an attempt without a payload, whose replay marks the changes as replayed. It is InvalidArgument if the key has expired since its lookup.
+// replayFirstResult sends an attempt without a payload, whose replay marks the changes as replayed.
+// It is InvalidArgument if the key has expired since its lookup.
 func (c *commit) replayFirstResult(ctx context.Context, arguments []uint64) (*pb.CommitResponse, error) {
 	p, err := c.addTimes(c.newVerbatimProposal())
 	if err != nil {

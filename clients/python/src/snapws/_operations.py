@@ -284,6 +284,7 @@ def mount(
     reservation: Reservation | None = None,
     request_id: str = "",
     _run_preconditions: tuple[Iterable[StrPath], bool] | None = None,
+    _run_overrides: tuple[Iterable[StrPath], Iterable[StrPath]] | None = None,
     _requires_review: bool = False,
 ) -> Operation[results.MountInfo]:
     """Mount a private snapshot of a generation (0 for the newest).
@@ -328,6 +329,12 @@ def mount(
     if _run_preconditions:
         paths, requires_head = _run_preconditions
         message["runPreconditions"] = {"requireUnchanged": _encode_paths(paths), "requireHead": requires_head}
+    if _run_overrides:
+        saved_paths, omitted_paths = _run_overrides
+        message["runOverrides"] = {
+            "savedPaths": _encode_paths(saved_paths),
+            "omittedPaths": _encode_paths(omitted_paths),
+        }
     if _requires_review:
         message["requiresReview"] = True
     if isinstance(track_reads, str):
@@ -337,14 +344,16 @@ def mount(
     if cgroup is not None:
         message["cgroup"] = _encode_directory(cgroup)
     message |= {"checkpoint": checkpoint, "ttlNs": encode_duration(ttl), "discardsOnExpiry": on_expiry == "discard"}
-    try:
-        response = yield from _send_mount(Call("Mount", message, is_mutation=True))
-    except InvalidArgumentError as error:
-        if not _run_preconditions or "runPreconditions" not in str(error):
-            raise
-        del message["runPreconditions"]  # An executor of the previous release refuses the field.
-        response = yield from _send_mount(Call("Mount", message, is_mutation=True))
-    return _decode_mount(response)
+    while True:
+        try:
+            return _decode_mount((yield from _send_mount(Call("Mount", message, is_mutation=True))))
+        except InvalidArgumentError as error:
+            field = next(
+                (name for name in ("runPreconditions", "runOverrides") if name in message and name in str(error)), None
+            )
+            if field is None:
+                raise
+            del message[field]  # An executor of an earlier release refuses the field.
 
 
 def _send_mount(call: Call) -> Operation[Message]:
@@ -481,7 +490,16 @@ def commit(
     return result
 
 
-_INHERITABLE_OPTIONS = ("requestKey", "toFork", "requireHead", "requireUnchanged", "message", "author")
+_INHERITABLE_OPTIONS = (
+    "requestKey",
+    "toFork",
+    "requireHead",
+    "requireUnchanged",
+    "message",
+    "author",
+    "savedPaths",
+    "omittedPaths",
+)
 _failed_final_calls: dict[str, Call] = {}
 """Each encoded directory's failed final call, until its next commit, rebase, checkpoint or unmount."""
 
@@ -490,7 +508,7 @@ def _send_commit(call: Call) -> Operation[Message]:
     """Have the executor store the options first. BeginCommit applies nothing, so its lost reply is UnavailableError."""
     request = call.message
     yield from _repeat_final_call(request["directory"])
-    is_stored = request["merge"] != _MERGE_MODES[None] or any(request[name] for name in _INHERITABLE_OPTIONS)
+    is_stored = request["merge"] != _MERGE_MODES[None] or any(request.get(name) for name in _INHERITABLE_OPTIONS)
     try:
         if is_stored:
             # So answer the previous release and its mount sockets. Commit repeats any other denial.

@@ -96,6 +96,9 @@ def run(
     commit = (commit or CommitOptions()).copy()
     if not isinstance(required_paths := commit.get("require_unchanged", ()), str):
         commit["require_unchanged"] = list(required_paths)  # Each execution needs them, and an iterator has one pass.
+    for option in ("save", "omit"):
+        if option in commit and not isinstance(commit[option], str):
+            commit[option] = list(commit[option])
     state = _Run(
         workspace, work, mount or {}, commit, Path(scratch_directory or create_run_root()).absolute(), proposes=propose
     )
@@ -282,12 +285,14 @@ class _Run:
             self._commit_options.get("require_unchanged", ()),
             self._commit_options.get("require_head", False),
         )
+        overrides = self._commit_options.get("save", ()), self._commit_options.get("omit", ())
         try:
             mount = operations.mount(
                 self._workspace,
                 path,
                 reservation=reservation,
                 _run_preconditions=preconditions if any(preconditions) else None,
+                _run_overrides=overrides if overrides[0] else None,
                 _requires_review=self._proposes,
                 **self._mount_options,
             )
