@@ -3,15 +3,14 @@ package storage
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/transport"
-	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/storage/admission"
-	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -40,32 +39,34 @@ func acquireCapacity(ctx context.Context, capacity *semaphore.Weighted, weight i
 
 // admitCommand waits until the command may be proposed. The caller calls finish once the command has been applied.
 func (s *service) admitCommand(ctx context.Context, command *pb.Command) (finish func(), err error) {
-	if open := command.GetOpenMount(); open != nil {
-		return s.admission.AdmitMount(ctx, func() string { return manifest.GetNamespace(open.GetWorkspace()) })
+	getNamespace := func() string { return s.applyBudget.findNamespace(command) }
+	if command.GetOpenMount() != nil {
+		return s.admission.AdmitMount(ctx, getNamespace)
 	}
 	commit := command.GetCommit()
 	if commit == nil {
-		return func() {}, nil
+		return s.applyBudget.admitCommand(ctx, command)
 	}
-	unlock, err := s.admitCommit(ctx, commit)
-	if err != nil {
-		return nil, err
+	var releases []func()
+	finish = func() {
+		for _, release := range slices.Backward(releases) {
+			release()
+		}
 	}
-	releaseLargeSlot, err := s.largeCommitSlots.admitCommit(ctx, commit)
-	if err != nil {
-		unlock()
-		return nil, err
+	for _, admit := range []func() (func(), error){
+		func() (func(), error) { return s.admitCommit(ctx, commit) },
+		func() (func(), error) { return s.largeCommitSlots.admitCommit(ctx, commit) },
+		func() (func(), error) { return s.applyBudget.admitCommand(ctx, command) },
+		func() (func(), error) { return s.admission.AdmitCommit(ctx, getNamespace) },
+	} {
+		release, err := admit()
+		if err != nil {
+			finish()
+			return nil, err
+		}
+		releases = append(releases, release)
 	}
-	releaseSlot, err := s.admission.AdmitCommit(ctx, func() string {
-		name, _ := queryState(s.replica, func(view *state.View) (string, error) { return view.GetWorkspaceName(commit.GetWorkspaceId()) })
-		return manifest.GetNamespace(name) // Any namespace will do for a commit that apply rejects.
-	})
-	if err != nil {
-		releaseLargeSlot()
-		unlock()
-		return nil, err
-	}
-	return func() { releaseSlot(); releaseLargeSlot(); unlock() }, nil
+	return finish, nil
 }
 
 // admitRequest rejects a request once the running ones fill the budget.

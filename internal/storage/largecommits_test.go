@@ -12,6 +12,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -19,6 +20,7 @@ import (
 func TestLargeCommitsOfAWorkspaceWaitForEachOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newService(Config{}, nil, nil, nil, nil)
+		s.applyBudget = newApplyBudget(func(func(*state.View) error) error { return nil })
 		admit := func(workspace id.Workspace, payload *pb.Payload) (func(), error) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()

@@ -61,6 +61,7 @@ type service struct {
 	deltaCache          *state.DeltaCache
 	admission           *admission.Controller
 	largeCommitSlots    *largeCommitSlots
+	applyBudget         applyBudget
 	isDiskFull          atomic.Bool
 	// erasedIndex is the finish_index up to which this node has erased every purge.
 	erasedIndex atomic.Uint64
@@ -80,6 +81,7 @@ func newService(config Config, self *identity.Identity, local *replica, packs *p
 		manifestStreamSlots: newStreamSlots(maxManifestStreams), manifestScanSlots: semaphore.NewWeighted(maxManifestScans),
 		requestBudget: semaphore.NewWeighted(requestBudgetBytes), deltaCache: state.NewDeltaCache(),
 		admission: admission.NewController(), largeCommitSlots: newLargeCommitSlots(),
+		applyBudget: newApplyBudget(func(read func(*state.View) error) error { return local.ReadState(read) }),
 	}
 }
 

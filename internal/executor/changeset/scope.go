@@ -21,7 +21,8 @@ func CompareScopes(a, b Scope) int {
 func (s Scope) HasMatch(path string) bool {
 	relative, isBelow := strings.CutPrefix(path, manifest.GetPrefix(s.Path))
 	glob := pathglob.New(s.Glob)
-	return isBelow && (glob.Match(relative) || slices.ContainsFunc(glob.ListSplits(), func(split pathglob.Split) bool { return split.Start.Match(relative) }))
+	matcher := glob.NewMatcher()
+	return isBelow && (matcher.Match(relative) || len(matcher.MatchSplits(glob.ListSplits(), relative)) > 0)
 }
 
 // A ScopeSet decides what the preconditions of some scopes would cover.
@@ -55,9 +56,8 @@ func (s ScopeSet) Covers(entry manifest.Entry) bool {
 		return true
 	}
 	return slices.ContainsFunc(s.globScopes, func(scope Scope) bool {
-		glob := pathglob.New(scope.Glob)
-		for ancestor := range manifest.Ancestors(entry.Path + "/") {
-			if relative, isBelow := strings.CutPrefix(ancestor, manifest.GetPrefix(scope.Path)); isBelow && relative != "" && glob.Match(relative) {
+		if relative, isBelow := strings.CutPrefix(entry.Path, manifest.GetPrefix(scope.Path)); isBelow && relative != "" {
+			if _, isFound := pathglob.New(scope.Glob).FindMatchingAncestor(relative); isFound {
 				return true
 			}
 		}

@@ -31,22 +31,29 @@ func (g glob) matches(target string) bool {
 	return g.Match(target)
 }
 
-// findMatch returns the shortest prefix of target, in whole names, that a glob matches.
-func findMatch(globs []glob, target string) (prefix string, matched *glob) {
-	if len(globs) == 0 {
-		return "", nil
+// findAncestor returns the shortest prefix of target, in whole names, that the glob matches.
+func (g glob) findAncestor(target string) (prefix string, isFound bool) {
+	if g.isAnchored {
+		return g.FindMatchingAncestor(target)
 	}
 	start := 0
 	for name := range strings.SplitSeq(target, "/") {
-		prefix = target[:start+len(name)]
+		if g.Match(name) {
+			return target[:start+len(name)], true
+		}
 		start += len(name) + 1
-		for index, candidate := range globs {
-			if candidate.matches(prefix) {
-				return prefix, &globs[index]
-			}
+	}
+	return "", false
+}
+
+// findMatch returns the shortest prefix of target, in whole names, that a glob matches, and the first such glob.
+func findMatch(globs []glob, target string) (prefix string, matched *glob) {
+	for index, candidate := range globs {
+		if ancestor, isFound := candidate.findAncestor(target); isFound && (matched == nil || len(ancestor) < len(prefix)) {
+			prefix, matched, target = ancestor, &globs[index], ancestor
 		}
 	}
-	return "", nil
+	return prefix, matched
 }
 
 // A Matcher has globs of the kind that rules have.

@@ -21,6 +21,9 @@ func (c *AncestorCounter) AddPath(path string) bool {
 	return c.count <= MaxBatchAncestors && c.byteCount <= MaxBatchAncestorBytes
 }
 
+// GetCount returns the number of ancestors so far.
+func (c *AncestorCounter) GetCount() int { return c.count }
+
 // IsExcessive reports whether storage refuses the batch. Its bound is higher, because executors of the first release do not count ancestors.
 func (c *AncestorCounter) IsExcessive() bool {
 	return c.count > MaxAcceptedAncestors || c.byteCount > MaxAcceptedAncestorBytes

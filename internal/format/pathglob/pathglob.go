@@ -1,13 +1,13 @@
 // Package pathglob matches slash-separated paths against patterns, in time proportional to the product of their lengths.
 //
 // The syntax is that of github.com/bmatcuk/doublestar: *, **, ?, [class], {alternatives} and backslash escapes.
-// That library's matcher backtracks over alternatives, so a pattern is translated to a regular expression instead.
+// That library's matcher backtracks over alternatives, so a pattern is compiled to an automaton instead.
 // Storage matches globs while it applies the log, so a change of their meaning needs a new format.StateVersion.
 package pathglob
 
 import (
-	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"unicode/utf8"
@@ -26,9 +26,10 @@ const (
 // Glob is a compiled pattern. It is safe for concurrent use.
 type Glob struct {
 	pattern string
-	// Every match has the literal prefix and suffix, which reject most paths without the expression.
+	// Every match has the literal prefix and suffix, which reject most paths without the program.
 	prefix, suffix string
-	// getExpression is nil for a literal pattern.
+	// One of getProgram and getExpression is nil.
+	getProgram    func() *program
 	getExpression func() *regexp.Regexp
 }
 
@@ -47,19 +48,28 @@ func Compile(pattern string) (*Glob, error) {
 
 // New returns the Glob of a pattern that is known to be valid. It compiles on first use, so a global one does not slow the program's start.
 func New(pattern string) *Glob {
-	if IsLiteral(pattern) {
-		return &Glob{pattern: pattern, prefix: pattern}
+	g := &Glob{pattern: pattern, prefix: pattern}
+	if needsExpression(pattern) {
+		g.getExpression = sync.OnceValue(func() *regexp.Regexp { return compileExpression(pattern) })
+	} else {
+		g.getProgram = sync.OnceValue(func() *program { return compileProgram(pattern) })
 	}
-	return &Glob{
-		pattern: pattern,
+	if !IsLiteral(pattern) {
 		// The slash beside ** is optional in a match.
-		prefix: strings.TrimSuffix(pattern[:strings.IndexAny(pattern, metacharacters)], "/"),
-		suffix: strings.TrimPrefix(pattern[strings.LastIndexAny(pattern, `*?]}\`)+1:], "/"),
-		getExpression: sync.OnceValue(func() *regexp.Regexp {
-			expression, _ := regexp.Compile(`(?s)\A(?:` + translatePattern([]rune(pattern)) + `)\z`) // Compile reports the failure.
-			return expression
-		}),
+		g.prefix = strings.TrimSuffix(pattern[:strings.IndexAny(pattern, metacharacters)], "/")
+		g.suffix = strings.TrimPrefix(pattern[strings.LastIndexAny(pattern, `*?]}\`)+1:], "/")
 	}
+	return g
+}
+
+func (g *Glob) isLiteral() bool { return len(g.prefix) == len(g.pattern) }
+
+// hasLiterals reports whether path has the literal parts of a match. For a literal pattern, that makes it one.
+func (g *Glob) hasLiterals(path string) bool {
+	if g.isLiteral() {
+		return path == g.pattern
+	}
+	return strings.HasPrefix(path, g.prefix) && strings.HasSuffix(path, g.suffix)
 }
 
 // String returns the pattern.
@@ -92,85 +102,45 @@ func (g *Glob) ListSplits() (splits []Split) {
 
 // Match reports whether the whole of path matches. A nil Glob matches nothing.
 func (g *Glob) Match(path string) bool {
-	switch {
-	case g == nil:
+	if g == nil || !g.hasLiterals(path) {
 		return false
-	case g.getExpression == nil:
-		return path == g.pattern
-	default:
-		return strings.HasPrefix(path, g.prefix) && strings.HasSuffix(path, g.suffix) && g.getExpression().MatchString(path)
+	} else if g.isLiteral() {
+		return true
+	} else if g.getExpression != nil {
+		return g.getExpression().MatchString(path)
 	}
+	var buffers [2][4]uint64 // They spare most patterns an allocation.
+	p := g.getProgram()
+	set := append(buffers[0][:0], p.initial...)
+	p.consume(set, append(buffers[1][:0], set...), path)
+	return p.accepts(set)
 }
 
-// translatePattern returns the regular expression for a valid pattern.
-func translatePattern(pattern []rune) string {
-	var expression strings.Builder
-	// openBraces says of each open brace whether it is at the start of a name.
-	var openBraces []bool
-	isNameStart := true
-	hasPrefix := func(index int, prefix string) bool {
-		return string(pattern[index:min(index+len(prefix), len(pattern))]) == prefix
+// FindMatchingAncestor returns the shortest prefix of path, in whole names, that matches. It reads path once.
+func (g *Glob) FindMatchingAncestor(path string) (ancestor string, isFound bool) {
+	if !strings.HasPrefix(path, g.prefix) {
+		return "", false
 	}
-	isAlternativeEnd := func(index int) bool {
-		return index == len(pattern) || len(openBraces) > 0 && (pattern[index] == ',' || pattern[index] == '}')
-	}
-	for index := 0; index < len(pattern); index++ {
-		wasNameStart := isNameStart
-		isNameStart = false
-		part := ""
-		switch character := pattern[index]; {
-		case wasNameStart && hasPrefix(index, "**/"):
-			part, index, isNameStart = `(?:.*/)?`, index+2, true
-		case wasNameStart && hasPrefix(index, "**") && isAlternativeEnd(index+2):
-			part, index = `.*`, index+1
-		case hasPrefix(index, "/**") && isAlternativeEnd(index+3):
-			part, index = `(?:/.*)?`, index+2
-		case character == '*':
-			part = `[^/]*`
-		case character == '?':
-			part = `[^/]`
-		case character == '[':
-			part, index = translateClass(pattern, index+1)
-		case character == '{':
-			part, openBraces, isNameStart = `(?:`, append(openBraces, wasNameStart), wasNameStart
-		case character == ',' && len(openBraces) > 0:
-			part, isNameStart = `|`, openBraces[len(openBraces)-1]
-		case character == '}' && len(openBraces) > 0:
-			part, openBraces = `)`, openBraces[:len(openBraces)-1]
-		default:
-			if character == '\\' {
-				index++
+	isMatch, consumedBytes := g.Match, 0
+	if !g.isLiteral() && g.getProgram != nil {
+		p := g.getProgram()
+		sets := slices.Concat(p.initial, p.initial)
+		set, scratch := sets[:len(p.initial)], sets[len(p.initial):]
+		isMatch = func(prefix string) bool {
+			if !g.hasLiterals(prefix) {
+				return false
 			}
-			part, isNameStart = regexp.QuoteMeta(string(pattern[index])), pattern[index] == '/'
+			p.consume(set, scratch, prefix[consumedBytes:])
+			consumedBytes = len(prefix)
+			return p.accepts(set)
 		}
-		expression.WriteString(part)
 	}
-	return expression.String()
-}
-
-// translateClass translates the character class whose content starts at index. It also returns the index of the closing bracket.
-func translateClass(pattern []rune, index int) (string, int) {
-	var class strings.Builder
-	class.WriteByte('[')
-	if pattern[index] == '!' || pattern[index] == '^' {
-		class.WriteString("^/")
-		index++
-	}
-	readCharacter := func() rune {
-		if pattern[index] == '\\' {
-			index++
+	start := 0
+	for name := range strings.SplitSeq(path, "/") {
+		if ancestor = path[:start+len(name)]; isMatch(ancestor) {
+			return ancestor, true
 		}
-		index++
-		return pattern[index-1]
+		start += len(name) + 1
 	}
-	for pattern[index] != ']' {
-		low := readCharacter()
-		high := low
-		if pattern[index] == '-' && pattern[index+1] != ']' {
-			index++
-			high = max(low, readCharacter())
-		}
-		fmt.Fprintf(&class, `\x{%x}-\x{%x}`, low, high)
-	}
-	return class.String() + "]", index
+	return "", false
 }

@@ -64,3 +64,29 @@ func FuzzCompile(f *testing.F) {
 		}
 	})
 }
+
+// The counts are part of format version 5.
+func TestMatcherChargesOnlyTheNamesThatAreNew(t *testing.T) {
+	directory := strings.Repeat("directory/", 400)
+	matcher := New("**/*.{md,txt}").NewMatcher()
+	require.True(t, matcher.Match(directory+"a.md"))
+	require.Equal(t, 32041, matcher.TakeSteps())
+	require.False(t, matcher.Match(directory+"b.go"))
+	require.Equal(t, 288, matcher.TakeSteps())
+}
+
+func BenchmarkMatch(b *testing.B) {
+	for name, pattern := range map[string]string{
+		"suffixes": "**/*.{md,txt}", "git": "{HEAD,*_HEAD,index,sharedindex.*,MERGE_*,SQUASH_MSG,BISECT_*,{NOTES_MERGE_*,rebase-*,sequencer,worktrees}/**}",
+		"costly": "{" + strings.Repeat("**/"+strings.Repeat("*?", 120)+"*x,", 4) + "b}",
+	} {
+		for implementation, match := range map[string]func(string) bool{"automaton": New(pattern).Match, "reference": newReferenceMatch(pattern)} {
+			path := "objects/pack/" + strings.Repeat("a", len(pattern)/5) + ".go"
+			b.Run(name+"/"+implementation, func(b *testing.B) {
+				for b.Loop() {
+					match(path)
+				}
+			})
+		}
+	}
+}

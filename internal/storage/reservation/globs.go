@@ -15,6 +15,9 @@ import (
 // globSeparator is in no valid path.
 const globSeparator = "\x00"
 
+// maxMatchSteps bounds the matches for one ticket, during which the Queue is locked. They take about 10 ms.
+const maxMatchSteps, stepsPerPath = 1 << 21, 4
+
 // GetGlobPath returns the path that reserves the present and later matches of pattern below directory, with their descendants.
 func GetGlobPath(directory, pattern string) string {
 	return manifest.GetPrefix(directory) + globSeparator + pattern
@@ -47,15 +50,15 @@ func (t globTable) remove(workspace id.Workspace, reservationID id.Reservation) 
 	}
 }
 
-// addClaims returns modes with a shared claim of each glob that matches one of its paths.
+// addClaims returns modes with a shared claim of each glob that matches one of its paths. Beyond maxMatchSteps, each remaining glob counts as a match.
 func (t globTable) addClaims(workspace id.Workspace, modes map[string]lockMode) map[string]lockMode {
 	if len(t[workspace]) == 0 {
 		return modes
 	}
-	paths, isChecked := slices.Collect(maps.Keys(modes)), map[string]bool{}
+	paths, isChecked, remainingSteps := slices.Sorted(maps.Keys(modes)), map[string]bool{}, maxMatchSteps
 	for _, globs := range t[workspace] {
 		for _, reserved := range globs {
-			if _, isClaimed := modes[reserved.lockPath]; !isClaimed && !isChecked[reserved.lockPath] && slices.ContainsFunc(paths, reserved.isMatch) {
+			if _, isClaimed := modes[reserved.lockPath]; !isClaimed && !isChecked[reserved.lockPath] && reserved.mayMatchAny(paths, &remainingSteps) {
 				modes[reserved.lockPath] = modeShared
 			}
 			isChecked[reserved.lockPath] = true
@@ -64,7 +67,24 @@ func (t globTable) addClaims(workspace id.Workspace, modes map[string]lockMode) 
 	return modes
 }
 
-func (g reservedGlob) isMatch(path string) bool {
-	relative, isBelow := strings.CutPrefix(path, g.prefix)
-	return isBelow && relative != "" && !strings.Contains(relative, globSeparator) && g.glob.Match(relative)
+// mayMatchAny subtracts its work from remainingSteps.
+func (g reservedGlob) mayMatchAny(sortedPaths []string, remainingSteps *int) bool {
+	if g.glob == nil {
+		return false
+	}
+	matcher := g.glob.NewMatcher()
+	first, _ := slices.BinarySearch(sortedPaths, g.prefix)
+	for _, path := range sortedPaths[first:] {
+		relative, isBelow := strings.CutPrefix(path, g.prefix)
+		if !isBelow {
+			break
+		} else if *remainingSteps <= 0 {
+			return true
+		}
+		isMatch := relative != "" && !strings.Contains(relative, globSeparator) && matcher.Match(relative)
+		if *remainingSteps -= stepsPerPath + len(path)/16 + matcher.TakeSteps(); isMatch {
+			return true
+		}
+	}
+	return false
 }

@@ -1,11 +1,14 @@
 package reservation
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/id"
 )
 
 func TestGlobCoversItsMatchesAndNoOtherPath(t *testing.T) {
@@ -30,4 +33,18 @@ func TestGlobCoversItsMatchesAndNoOtherPath(t *testing.T) {
 		queue.Release(rerun.id)
 		require.Empty(t, queue.globs)
 	})
+}
+
+func TestMatchesOfATicketAreBounded(t *testing.T) {
+	var paths []string
+	for index := range 1000 {
+		paths = append(paths, fmt.Sprintf("%04d%s", index, strings.Repeat("a", 250)))
+	}
+	costly := GetGlobPath("", "{"+strings.Repeat(strings.Repeat("*?", 120)+"*x,", 4)+"b}")
+	for glob, isClaimed := range map[string]bool{costly: true, GetGlobPath("", "*.seg"): false} {
+		table := globTable{}
+		table.add(id.Workspace{}, id.Reservation{}, []string{glob})
+		_, hasClaim := table.addClaims(id.Workspace{}, listModes(paths, nil))[glob]
+		require.Equal(t, isClaimed, hasClaim, "a glob that has used up the steps counts as a match")
+	}
 }

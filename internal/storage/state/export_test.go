@@ -13,6 +13,9 @@ func (m *Machine) TakeCounts() (reads, writes int) {
 	return counts.reads, counts.writes
 }
 
+// GetMatchSteps returns the steps of glob matches since the last TakeCounts.
+func (m *Machine) GetMatchSteps() int { return m.counts.matchSteps }
+
 // PrefetchAll is Prefetch that has read for all entries when it returns.
 func (m *Machine) PrefetchAll(database pebble.Reader, firstIndex uint64, commands [][]byte) (stop func()) {
 	stop = m.Prefetch(database, firstIndex, commands)

@@ -2,8 +2,10 @@ package state
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/format/pathglob"
@@ -15,25 +17,64 @@ const (
 	maxGlobSteps = 1 << 16
 	// globCompilationSteps is what compiling a glob counts for.
 	globCompilationSteps = 128
+	// Since version 5, the deepest existing ancestor of a path with more than maxScannedAncestors is found by bisection.
+	maxScannedAncestors = 8
+	// Since version 5, a visited path also counts one step for each matchStepsPerGlobStep of its pathglob.Matcher.
+	matchStepsPerGlobStep = 256
 )
 
-func (e *editor) checkPreconditions(preconditions []*pb.Precondition) error {
-	if len(preconditions) == 0 {
+// MeasurePreconditions returns the steps that the preconditions of commit take in the current head, by the newest rules. It stops at about maxSteps.
+func (v *View) MeasurePreconditions(commit *pb.Commit, maxSteps int) (stepCount int, err error) {
+	defer catchFailure(&err)
+	workspace, err := v.findWorkspaceByID(commit.GetWorkspaceId())
+	mount := v.getMount(commit.GetMountId())
+	if err != nil || mount == nil {
+		return 0, err
+	}
+	reader := &transaction{store: v.store, global: &pb.GlobalRecord{FormatVersion: format.NewestStateVersion}}
+	e := reader.openEditor(workspace, mount, newProgress())
+	defer e.close()
+	remainingSteps, err := e.checkPreconditionsWithin(commit.GetPreconditions(), maxSteps)
+	return maxSteps - remainingSteps, err
+}
+
+// CheckMatchCost refuses a commit with costly globs before version 5, at which apply begins to charge for matches.
+func (v *View) CheckMatchCost(commit *pb.Commit) (err error) {
+	defer catchFailure(&err)
+	if v.getGlobal().FormatVersion >= format.StateVersion5 {
 		return nil
+	}
+	v.counts.matchSteps = 0
+	_, _ = v.MeasurePreconditions(commit, maxGlobSteps) // Apply reports the preconditions that are invalid.
+	if v.counts.matchSteps >= maxGlobSteps*matchStepsPerGlobStep/2 {
+		return apierror.New(apierror.LimitExceeded,
+			"matching the globs of the preconditions takes too many steps before format version %d: use simpler globs", format.StateVersion5)
+	}
+	return nil
+}
+
+func (e *editor) checkPreconditions(preconditions []*pb.Precondition) error {
+	_, err := e.checkPreconditionsWithin(preconditions, maxGlobSteps)
+	return err
+}
+
+// checkPreconditionsWithin returns what is left of remainingSteps.
+func (e *editor) checkPreconditionsWithin(preconditions []*pb.Precondition, remainingSteps int) (int, error) {
+	if len(preconditions) == 0 {
+		return remainingSteps, nil
 	}
 	// Most paths are files, which have no summary. One iterator shows that for a tenth of the cost of point reads.
 	summaryPrefix := makeKey(tableSummary, e.workspace.Id)
 	summaries := e.t.openIterator(summaryPrefix, getPrefixEnd(summaryPrefix))
 	defer closeIterator(summaries)
-	remainingSteps := maxGlobSteps
 	for _, precondition := range preconditions {
 		if err := validatePathOrRoot(precondition.Path); err != nil {
-			return err
+			return 0, err
 		}
 		path := string(precondition.Path)
 		base, err := e.resolveBase(path, precondition.BaseGeneration)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		coversLinks := precondition.CoversLinks
 		changed := e.rows.findVersion(path, newestGeneration).getForeignGeneration(e.mount)
@@ -56,7 +97,7 @@ func (e *editor) checkPreconditions(preconditions []*pb.Precondition) error {
 		} else if precondition.Glob != "" && remainingSteps > 0 {
 			glob, err := pathglob.Compile(precondition.Glob)
 			if err != nil {
-				return err
+				return 0, err
 			}
 			var splits []pathglob.Split
 			if coversLinks {
@@ -68,12 +109,20 @@ func (e *editor) checkPreconditions(preconditions []*pb.Precondition) error {
 		}
 		e.addConflict(path, changed)
 	}
-	return nil
+	return remainingSteps, nil
 }
 
 // getForeignLinkGeneration returns the generation in which another mount made an ancestor of path a symbolic link, or 0.
 func (e *editor) getForeignLinkGeneration(path string) uint64 {
-	for ancestor := range manifest.Ancestors(path) {
+	ancestors := slices.Collect(manifest.Ancestors(path))
+	if len(ancestors) > maxScannedAncestors && e.t.isActive(format.StateVersion5) {
+		// Nothing exists below an absent path.
+		exists := func(index int) bool {
+			return e.rows.findVersion(ancestors[index], newestGeneration).getKind() != manifest.Absent
+		}
+		ancestors = ancestors[sort.Search(len(ancestors), exists):]
+	}
+	for _, ancestor := range ancestors {
 		switch version := e.rows.findVersion(ancestor, newestGeneration); version.getKind() {
 		case manifest.Absent:
 		case manifest.Symlink:
@@ -89,6 +138,14 @@ func (e *editor) getForeignDescendantGeneration(directory string) uint64 {
 	return getForeignSubtreeGeneration(e.t.getSummary(e.workspace, directory), e.mount)
 }
 
+func (e *editor) countMatchSteps(matcher *pathglob.Matcher) int {
+	stepCount := matcher.TakeSteps()
+	if e.t.counts.matchSteps += stepCount; e.t.isActive(format.StateVersion5) {
+		return stepCount / matchStepsPerGlobStep
+	}
+	return 0
+}
+
 // checkGlob adds a conflict for each match below directory that another mount changed after base, deleted ones included,
 // and for each such symbolic link that matches the start of one of splits.
 // It returns what is left of remainingSteps. The check is complete only if that is positive.
@@ -96,7 +153,7 @@ func (e *editor) checkGlob(directory string, glob *pathglob.Glob, splits []pathg
 	rows := e.t.openRows(e.workspace)
 	defer rows.close()
 	prefix := manifest.GetPrefix(directory)
-	matchPrefix, enteredChild := prefix+glob.GetLiteralPrefix(), ""
+	matchPrefix, enteredChild, matcher := prefix+glob.GetLiteralPrefix(), "", glob.NewMatcher()
 	for start, hasMore := matchPrefix, true; hasMore; {
 		hasMore = false
 		for path := range rows.scanPaths([]byte(start)) {
@@ -110,7 +167,7 @@ func (e *editor) checkGlob(directory string, glob *pathglob.Glob, splits []pathg
 				}
 				enteredChild = name
 			}
-			if glob.Match(path[len(prefix):]) {
+			if matcher.Match(path[len(prefix):]) {
 				version, _ := rows.advance(path, newestGeneration)
 				changed := version.getForeignGeneration(e.mount)
 				if version.getKind() == manifest.Directory {
@@ -119,11 +176,12 @@ func (e *editor) checkGlob(directory string, glob *pathglob.Glob, splits []pathg
 				if changed > base {
 					e.addConflict(path, changed)
 				}
-			} else if slices.ContainsFunc(splits, func(split pathglob.Split) bool { return split.Start.Match(path[len(prefix):]) }) {
+			} else if len(matcher.MatchSplits(splits, path[len(prefix):])) > 0 {
 				if version, _ := rows.advance(path, newestGeneration); version.getKind() == manifest.Symlink && version.getForeignGeneration(e.mount) > base {
 					e.addConflict(path, version.getForeignGeneration(e.mount))
 				}
 			}
+			remainingSteps -= e.countMatchSteps(matcher)
 		}
 	}
 	return remainingSteps

@@ -38,8 +38,8 @@ func catchFailure(err *error) {
 	}
 }
 
-// accessCounts measures work in records, for tests of cost.
-type accessCounts struct{ reads, writes int }
+// accessCounts measures work in records, and in the steps of pathglob.Matcher.
+type accessCounts struct{ reads, writes, matchSteps int }
 
 // A store reads the state, for a View or for a transaction.
 type store struct {

@@ -71,6 +71,13 @@ func New(t testing.TB) *Cluster {
 	return c
 }
 
+// NewAtVersion4 is New for a cluster whose upgrade is not complete. Only this build applies its commands.
+func NewAtVersion4(t testing.TB) *Cluster {
+	c := newEmpty(t)
+	c.raiseFormatVersion(format.StateVersion4)
+	return c
+}
+
 // NewInCell is New for the cell with this index.
 func NewInCell(t testing.TB, cell int) *Cluster {
 	c := newEmpty(t)
