@@ -1,7 +1,6 @@
 package changeset
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -15,21 +14,25 @@ import (
 const (
 	// maxLinkCount is Linux's limit on the symbolic links of one path.
 	maxLinkCount = 40
-	// maxResolutionSteps bounds the entries that the preconditions of one commit visit.
-	maxResolutionSteps = 1 << 22
+	// maxResolutionSteps bounds the work for the preconditions of one commit. A step is an entry that is visited or a name that is looked up,
+	// bytesPerStep of a path that is built or hashed, or matchStepsPerStep of a pathglob.Matcher.
+	maxResolutionSteps              = 1 << 23
+	bytesPerStep, matchStepsPerStep = 1024, 64
 )
 
 // pathResolver finds everything that the paths of --require-unchanged lead to in a tree.
 type pathResolver struct {
 	tree   manifest.Tree
 	scopes []Scope
-	// argument is the path that is being resolved, and stepCount counts the entries visited for all of them.
+	// argument is the path that is being resolved, and stepCount counts the steps for all of them.
 	argument  string
 	stepCount int
 	// isCaptured says that the mount has argument as a literal path.
 	isCaptured bool
 	// isFollowed has the links that a glob or a directory covered, and isCovered the paths that a scope covers as a whole.
 	isFollowed, isCovered map[string]bool
+	// pendingLinks are those of isFollowed that are not resolved yet. A chain of links can be as long as the tree, so they are no recursion.
+	pendingLinks []string
 	// endsAtAbsent says that a path, other than a followed link's, does not exist.
 	endsAtAbsent bool
 }
@@ -48,8 +51,14 @@ func ResolveRequiredPaths(saved, captured manifest.Tree, paths [][]byte) ([]Scop
 		} else if err != nil {
 			return nil, err
 		}
+		if err := r.resolvePendingLinks(); err != nil {
+			return nil, err
+		}
 	}
 	for _, path := range sortKeys(r.isCovered) {
+		if err := r.countSteps(countAncestorSteps(path)); err != nil {
+			return nil, err
+		}
 		if !IsBelowAny(path, r.isCovered) {
 			r.scopes = append(r.scopes, Scope{Path: path})
 		}
@@ -64,6 +73,9 @@ const problemNoMatch = "is a glob that matches nothing"
 func (r *pathResolver) resolvePath(directory string, names []string, patternCount int) (problem string, err error) {
 	for linkCount := 0; len(names) > 0; {
 		name := names[0]
+		if err := r.countSteps(1 + (len(directory)+64*len(names))/bytesPerStep); err != nil { // A name may join those after it.
+			return "", err
+		}
 		entry := r.tree.Get(manifest.JoinPath(directory, name))
 		if len(names) <= patternCount && !pathglob.IsLiteral(name) {
 			pattern, isPresent := strings.Join(names, "/"), entry.Exists() || r.isCaptured
@@ -114,8 +126,8 @@ func (r *pathResolver) resolvePath(directory string, names []string, patternCoun
 			return "", nil
 		}
 	}
-	if r.isCovered[directory] || IsBelowAny(directory, r.isCovered) {
-		return "", nil
+	if err := r.countSteps(countAncestorSteps(directory)); err != nil || r.isCovered[directory] || IsBelowAny(directory, r.isCovered) {
+		return "", err
 	}
 	r.isCovered[directory] = true
 	return "", r.followLinksBelow(directory)
@@ -154,31 +166,37 @@ func (r *pathResolver) resolveGlob(directory, pattern string) (matchCount int, e
 		return 0, err
 	}
 	r.scopes = append(r.scopes, Scope{directory, pattern})
-	splits := glob.ListSplits()
+	splits, matcher := glob.ListSplits(), glob.NewMatcher()
+	if err := r.countSteps(len(pattern) * (1 + len(splits)) / 16); err != nil {
+		return 0, err
+	}
 	for entry := range ListGlobCandidates(r.tree, directory, glob) {
 		relative := entry.Path[len(manifest.GetPrefix(directory)):]
-		if err := r.countStep(); err != nil {
-			return 0, err
-		}
-		if glob.Match(relative) {
+		if matcher.Match(relative) {
 			matchCount++
-			if err := cmp.Or(r.followLink(entry), r.followLinksBelow(entry.Path)); err != nil {
+			r.followLink(entry)
+			if err := r.followLinksBelow(entry.Path); err != nil {
 				return 0, err
 			}
 		}
-		for _, split := range splits {
-			if entry.Kind != manifest.Symlink || !split.Start.Match(relative) {
-				continue
-			}
+		var matchedSplits []pathglob.Split
+		if entry.Kind == manifest.Symlink {
+			matchedSplits = matcher.MatchSplits(splits, relative)
+		}
+		if err := r.countSteps(1 + matcher.TakeSteps()/matchStepsPerStep); err != nil {
+			return 0, err
+		}
+		for _, split := range matchedSplits {
 			// The glob goes on behind this link. All that the link leads to is covered, so the rest is resolved only to count its matches.
 			probe := &pathResolver{tree: r.tree, argument: r.argument, stepCount: r.stepCount, isFollowed: map[string]bool{}, isCovered: map[string]bool{}}
 			problem, err := probe.resolvePath("", slices.Concat(strings.Split(entry.Path, "/"), split.Rest), len(split.Rest))
 			if r.stepCount = probe.stepCount; problem == "" && !probe.endsAtAbsent {
 				matchCount++
 			}
-			if err := cmp.Or(err, r.followLink(entry)); err != nil {
+			if err != nil {
 				return 0, err
 			}
+			r.followLink(entry)
 		}
 	}
 	return matchCount, nil
@@ -197,27 +215,41 @@ func (r *pathResolver) followLinksBelow(directory string) error {
 		return nil // The root covers everything.
 	}
 	for entry := range r.tree.Descendants(directory) {
-		if err := cmp.Or(r.countStep(), r.followLink(entry)); err != nil {
+		if err := r.countSteps(1); err != nil {
+			return err
+		}
+		r.followLink(entry)
+	}
+	return nil
+}
+
+func (r *pathResolver) followLink(entry manifest.Entry) {
+	if entry.Kind == manifest.Symlink && !r.isFollowed[entry.Path] {
+		r.isFollowed[entry.Path], r.pendingLinks = true, append(r.pendingLinks, entry.Path)
+	}
+}
+
+// resolvePendingLinks accepts a link that leads outside, as those of a virtual environment do, because the caller did not name it.
+func (r *pathResolver) resolvePendingLinks() error {
+	for len(r.pendingLinks) > 0 {
+		directory, name := manifest.SplitPath(r.pendingLinks[0])
+		r.pendingLinks = r.pendingLinks[1:]
+		if _, err := r.resolvePath(directory, []string{name}, 0); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// followLink accepts a link that leads outside, as those of a virtual environment do, because the caller did not name it.
-func (r *pathResolver) followLink(entry manifest.Entry) error {
-	if entry.Kind != manifest.Symlink || r.isFollowed[entry.Path] {
-		return nil
-	}
-	r.isFollowed[entry.Path] = true
-	directory, name := manifest.SplitPath(entry.Path)
-	_, err := r.resolvePath(directory, []string{name}, 0)
-	return err
+// countAncestorSteps returns the steps of a lookup of each ancestor of path.
+func countAncestorSteps(path string) int {
+	return strings.Count(path, "/") * len(path) / 2 / bytesPerStep
 }
 
-func (r *pathResolver) countStep() error {
-	if r.stepCount++; r.stepCount > maxResolutionSteps {
-		return apierror.New(apierror.LimitExceeded, "resolving the preconditions up to %q visits more than %d entries", r.argument, maxResolutionSteps)
+func (r *pathResolver) countSteps(stepCount int) error {
+	if r.stepCount += stepCount; r.stepCount > maxResolutionSteps {
+		return apierror.New(apierror.LimitExceeded,
+			"resolving the preconditions up to %.200q takes more than %d steps: name fewer paths, or use a simpler glob", r.argument, maxResolutionSteps)
 	}
 	return nil
 }
