@@ -7,15 +7,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/quillfern/snapws/internal/executor/gitindex"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
-func TestMemoizeRegenerableLooksUpEachDirectoryOnce(t *testing.T) {
+func TestOutputsLooksUpEachDirectoryOnce(t *testing.T) {
 	const depth = 200
 	deepPath := strings.Repeat("directory/", depth) + "file"
 	paths := []string{"cache/CACHEDIR.TAG", "cache/a/b", "venv/CACHEDIR.TAG", "venv/pyvenv.cfg", "venv/a", "src/__pycache__/a.pyc", deepPath,
-		"cache/.git/HEAD", "cache/" + deepPath, "__pycache__/" + deepPath}
+		"cache/a/clone/.git/HEAD", "cache/a/clone/file", "cache/" + deepPath, "__pycache__/" + deepPath}
 	var tree manifest.Tree
 	for _, path := range paths {
 		entries := []manifest.Entry{{Path: path, Kind: manifest.File}}
@@ -27,11 +28,12 @@ func TestMemoizeRegenerableLooksUpEachDirectoryOnce(t *testing.T) {
 		slices.Reverse(entries)
 		tree = tree.Apply(entries)
 	}
-	isRegenerable := MemoizeRegenerable(pathrules.Default, tree)
-	for entry := range tree.All() {
-		require.Equal(t, IsRegenerable(pathrules.Default, entry.Path, tree), isRegenerable(entry.Path), entry.Path)
+	source := gitindex.Source{Tree: tree}
+	isRegenerable := NewOutputs(t.Context(), pathrules.Default, source, source, source).IsRegenerablePath
+	for _, path := range paths {
+		isExpected := strings.Contains(path, "__pycache__/") || strings.HasPrefix(path, "cache/") && !strings.HasPrefix(path, "cache/a/clone/")
+		require.Equal(t, isExpected, isRegenerable(path), path)
 	}
-	require.True(t, isRegenerable("cache/a/b"))
 	// Each lookup allocates its path.
 	for _, path := range []string{deepPath, "cache/" + deepPath, "__pycache__/" + deepPath} {
 		require.Less(t, testing.AllocsPerRun(1, func() { isRegenerable(path) }), float64(depth/2), path)

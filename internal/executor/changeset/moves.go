@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/renames"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -20,8 +19,8 @@ import (
 // A Baseline is what a mount's changes are relative to.
 type Baseline struct {
 	// Tree is the mount's generation with the mount's own commits applied.
-	Tree  manifest.Tree
-	Rules *pathrules.Rules
+	Tree    manifest.Tree
+	Outputs *Outputs
 	// Moves precede the mount's rename record.
 	Moves []*pb.Move
 	// GetID returns the identity of the file or directory from which the entry of Tree at path was saved.
@@ -64,7 +63,7 @@ func FindMoves(ctx context.Context, baseline Baseline, capture *snapshot.Capture
 	}
 	var moves Moves
 	var untracedSources []string
-	isRenamed, isOutput := map[string]bool{}, memoizeRegenerableFile(baseline.Rules, baseline.Tree)
+	isRenamed, isOutput := map[string]bool{}, baseline.isOutput
 	for _, move := range recorded {
 		isRemoved := move.Target != "" || baseline.isRemoved(capture, move.Source)
 		if move.Target == "" && (isRemoved || !isOutput(move.Source)) {
@@ -102,7 +101,7 @@ func FindMoves(ctx context.Context, baseline Baseline, capture *snapshot.Capture
 	}
 	for index, move := range moves {
 		moves[index].IsOverwritten = move.IsOverwritten && hasLaterFile[move.Source]
-		if move.Target == "" && !baseline.Rules.HasOmittingRules() {
+		if move.Target == "" && !baseline.Outputs.rules.HasOmittingRules() {
 			moves[index] = renames.Move{} // No refusal will name the source, so one entry stands for all.
 		}
 	}
@@ -119,6 +118,10 @@ func isFileOrLink(entry manifest.Entry) bool {
 // mayHaveFile reports whether capture has a file or link at path, or has left out one that may exist.
 func mayHaveFile(capture *snapshot.Capture, path string) bool {
 	return isFileOrLink(capture.Tree.Get(path)) || capture.MayHaveExcludedFile(path)
+}
+
+func (b Baseline) isOutput(source string) bool {
+	return b.Outputs.IsRegenerable(manifest.Entry{Path: source})
 }
 
 // isRemoved reports whether path, at which the baseline or one of its moves has a file or link, no longer has one of that kind.
@@ -142,10 +145,9 @@ func (b Baseline) findRenamedInodes(capture *snapshot.Capture, sources []string)
 		}
 		return sourcesByID
 	})
-	isOutput, isRegenerable := memoizeRegenerableFile(b.Rules, b.Tree), memoizeRegenerableFile(b.Rules, capture.Tree)
-	hasSource := slices.ContainsFunc(sources, func(source string) bool { return !isOutput(source) })
+	hasSource := slices.ContainsFunc(sources, func(source string) bool { return !b.isOutput(source) })
 	for before, after := range manifest.Diff(b.Tree, capture.Tree) {
-		if after.Kind != manifest.File || !isRegenerable(after.Path) {
+		if after.Kind != manifest.File || !b.Outputs.IsRegenerable(after) {
 			continue
 		}
 		origin, sourcesByID := capture.FindFileOrigin(after.Path), getSourcesByID()
@@ -163,10 +165,11 @@ func (m Moves) HasUnknownTarget() bool {
 	return slices.ContainsFunc(m, func(move renames.Move) bool { return move.Target == "" })
 }
 
-// MayEnterCache reports whether a source of baseline may have moved to a path of tree that IsPartlySavable.
-func (m Moves) MayEnterCache(baseline Baseline, tree manifest.Tree) bool {
-	isPartlySavable, isOutput := MemoizePartlySavable(baseline.Rules, tree), memoizeRegenerableFile(baseline.Rules, baseline.Tree)
-	return m.HasUnknownTarget() || slices.ContainsFunc(m, func(move renames.Move) bool { return isPartlySavable(move.Target) && !isOutput(move.Source) })
+// mayEnterCache reports whether a source may have moved to a path that IsPartlySavable.
+func (m Moves) mayEnterCache(outputs *Outputs) bool {
+	return slices.ContainsFunc(m, func(move renames.Move) bool {
+		return move.Target == "" || outputs.IsPartlySavable(move.Target) && !outputs.IsRegenerable(manifest.Entry{Path: move.Source})
+	})
 }
 
 // ToProto returns the Baseline.Moves of a mount that takes over the changes.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/makefile"
-	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -37,10 +36,10 @@ var parsedMakefiles, _ = lru.New[chunk.Hash, *makefile.Makefile](64)
 
 // A BuildClassifier tells the sources of one tree from its build outputs. An output is regenerable, a target of a Makefile, or a compiled file.
 type BuildClassifier struct {
-	isRegenerableByRule func(path string) bool
-	tree                manifest.Tree
-	read                snapshot.ChunkReader
-	directories         map[string]*buildDirectory
+	isOutput    func(manifest.Entry) bool
+	tree        manifest.Tree
+	read        snapshot.ChunkReader
+	directories map[string]*buildDirectory
 	// Inputs collects the prerequisites of the files that got RoleOutput.
 	Inputs map[string]bool
 	// Err is the first failure to read a Makefile.
@@ -50,17 +49,13 @@ type BuildClassifier struct {
 type buildDirectory struct {
 	path   string
 	parent *buildDirectory
-	// regenerableRoot is the outermost regenerable directory at or above this one, or empty.
-	regenerableRoot string
 	// makefile is Absent if the directory has none. A Makefile of more than one chunk is not read.
 	makefile manifest.Entry
 }
 
-// NewBuildClassifier classifies the paths of tree, whose Makefiles read reads.
-func NewBuildClassifier(rules *pathrules.Rules, tree manifest.Tree, read snapshot.ChunkReader) *BuildClassifier {
-	return &BuildClassifier{
-		isRegenerableByRule: rules.MemoizeRegenerable(), tree: tree, read: read, directories: map[string]*buildDirectory{}, Inputs: map[string]bool{},
-	}
+// NewBuildClassifier classifies the paths of tree, whose Makefiles read reads. isOutput is Outputs.IsOutput for that tree.
+func NewBuildClassifier(isOutput func(manifest.Entry) bool, tree manifest.Tree, read snapshot.ChunkReader) *BuildClassifier {
+	return &BuildClassifier{isOutput: isOutput, tree: tree, read: read, directories: map[string]*buildDirectory{}, Inputs: map[string]bool{}}
 }
 
 func (b *BuildClassifier) getDirectory(directoryPath string) *buildDirectory {
@@ -71,10 +66,6 @@ func (b *BuildClassifier) getDirectory(directoryPath string) *buildDirectory {
 	if directoryPath != "" {
 		parentPath, _ := manifest.SplitPath(directoryPath)
 		directory.parent = b.getDirectory(parentPath)
-		directory.regenerableRoot = directory.parent.regenerableRoot
-		if directory.regenerableRoot == "" && (b.isRegenerableByRule(directoryPath) || IsCacheDirectory(b.tree, directoryPath)) {
-			directory.regenerableRoot = directoryPath
-		}
 	}
 	for _, name := range makefile.Names {
 		if entry := b.tree.Get(manifest.JoinPath(directoryPath, name)); len(entry.Chunks) == 1 && !directory.makefile.Exists() {
@@ -85,22 +76,9 @@ func (b *BuildClassifier) getDirectory(directoryPath string) *buildDirectory {
 	return directory
 }
 
-// FindRegenerableRoot returns the outermost regenerable path at or above entry, or "".
-func (b *BuildClassifier) FindRegenerableRoot(entry manifest.Entry) string {
-	if entry.Kind == manifest.Directory {
-		return b.getDirectory(entry.Path).regenerableRoot
-	}
-	parent, _ := manifest.SplitPath(entry.Path)
-	root := b.getDirectory(parent).regenerableRoot
-	if root == "" && b.isRegenerableByRule(entry.Path) {
-		return entry.Path
-	}
-	return root
-}
-
 // ClassifyFile returns the role of a file or symbolic link. One that isRequired, such as a member of an atomic group, is never omitted.
 func (b *BuildClassifier) ClassifyFile(ctx context.Context, entry manifest.Entry, isRequired bool) pb.ChangeRole {
-	isRegenerable := b.FindRegenerableRoot(entry) != ""
+	isRegenerable := b.isOutput(entry)
 	switch {
 	case isRegenerable && !isRequired:
 		return RoleRegenerable

@@ -44,7 +44,8 @@ var getWorkTreeSetting = sync.OnceValue(func() *regexp.Regexp { return regexp.Mu
 
 // CheckoutInput is the argument of FindPrivateCheckouts.
 type CheckoutInput struct {
-	Rules *pathrules.Rules
+	Rules   *pathrules.Rules
+	Outputs *Outputs
 	// Changes are those from Saved to Own that the commit would save under the rule shared.
 	Saved, Own gitindex.Source
 	Changes    List
@@ -106,9 +107,9 @@ func (p PrivateCheckouts) Undo(saved, own manifest.Tree) manifest.Tree {
 	return own.Apply(entries)
 }
 
-// IsSkippedOutput reports whether path of tree is regenerable, and belongs to one of WorkTrees.
-func (p PrivateCheckouts) IsSkippedOutput(rules *pathrules.Rules, tree manifest.Tree, path string) bool {
-	return len(p.WorkTrees) > 0 && IsRegenerable(rules, path, tree) && !rules.IsGitShared(path) && slices.Contains(p.WorkTrees, findWorkTree(tree, path))
+// IsSkippedOutput reports whether the captured entry is regenerable, and belongs to one of WorkTrees.
+func (p PrivateCheckouts) IsSkippedOutput(outputs *Outputs, entry manifest.Entry) bool {
+	return len(p.WorkTrees) > 0 && outputs.IsRegenerable(entry) && slices.Contains(p.WorkTrees, findWorkTree(outputs.own, entry.Path))
 }
 
 // findWorkTree returns the innermost directory above path that has an entry .git, or else the root.
@@ -299,14 +300,13 @@ func (c *checkoutPlan) proveFiles(ctx context.Context, entries gitindex.Entries)
 
 // skipOutputs skips the regenerable paths of the work tree, which were built from its sources.
 func (c *checkoutPlan) skipOutputs() error {
-	isOwnOutput, isSavedOutput := MemoizeRegenerable(c.Rules, c.Own.Tree), MemoizeRegenerable(c.Rules, c.Saved.Tree)
 	workTrees, mayHideMove := map[string]string{}, false
 	for change := range c.allWorkTreeChanges {
-		path, tree, isOutput := change.After.Path, c.Own.Tree, isOwnOutput
+		path, tree := change.After.Path, c.Own.Tree
 		if !change.After.Exists() {
-			tree, isOutput = c.Saved.Tree, isSavedOutput
+			tree = c.Saved.Tree
 		}
-		if c.reasons[path] != "" || change.Group != nil || !change.HasFileOrLink() && change.Before.Kind == change.After.Kind || !isOutput(path) {
+		if c.reasons[path] != "" || !change.HasFileOrLink() && change.Before.Kind == change.After.Kind || !c.Outputs.IsRegenerableChange(change) {
 			continue
 		}
 		parent, _ := manifest.SplitPath(path)

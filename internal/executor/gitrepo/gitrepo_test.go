@@ -139,8 +139,9 @@ func TestIgnoreRulesAgreeWithGit(t *testing.T) {
 	source, contents := readSource(t, directory)
 	matcher := NewIgnoreMatcher(source)
 	for _, path := range paths {
-		isIgnored, err := matcher.IsIgnored(t.Context(), path, source.Tree.Get(path).Kind == manifest.Directory)
+		ignoredRoot, err := matcher.FindIgnoredRoot(t.Context(), path, source.Tree.Get(path).Kind == manifest.Directory)
 		require.NoError(t, err)
+		isIgnored := ignoredRoot != ""
 		if root, _, _ := strings.Cut(path, "/"); isIgnored || strings.HasSuffix(root, "-exact") {
 			require.Equal(t, slices.Contains(ignoredPaths, path), isIgnored, "%q under %q and %q", path, contents[root+"/.gitignore"], contents[root+"/a/.gitignore"])
 		}

@@ -115,9 +115,9 @@ func NewIgnoreMatcher(source gitindex.Source) *IgnoreMatcher {
 	return &IgnoreMatcher{source, map[string][]ignorePattern{}}
 }
 
-// IsIgnored reports whether the files of the innermost work tree above target, or else of the whole tree, ignore target or a directory above it.
-// It never reports a path that Git does not ignore: an unsupported pattern matches nothing, and an unsupported exception everything.
-func (m *IgnoreMatcher) IsIgnored(ctx context.Context, target string, isDirectory bool) (bool, error) {
+// FindIgnoredRoot returns the outermost path at or above target that the files of its innermost work tree, or else of the whole tree, ignore, or "".
+// It never returns a path that Git does not ignore: an unsupported pattern matches nothing, and an unsupported exception everything.
+func (m *IgnoreMatcher) FindIgnoredRoot(ctx context.Context, target string, isDirectory bool) (root string, _ error) {
 	// directories are those from the parent of target up to the work tree.
 	var directories []string
 	for directory := target; directory != ""; {
@@ -127,12 +127,14 @@ func (m *IgnoreMatcher) IsIgnored(ctx context.Context, target string, isDirector
 		}
 	}
 	for len(directories) > 0 {
-		if isIgnored, err := m.isIgnoredItself(ctx, target, isDirectory, directories); isIgnored || err != nil {
-			return isIgnored, err
+		if isIgnored, err := m.isIgnoredItself(ctx, target, isDirectory, directories); err != nil {
+			return "", err
+		} else if isIgnored {
+			root = target
 		}
 		target, isDirectory, directories = directories[0], true, directories[1:]
 	}
-	return false, nil
+	return root, nil
 }
 
 // isIgnoredItself lets the last matching pattern of the nearest file in directories decide.

@@ -20,10 +20,10 @@ func (m *Merger) ResolveDeletions(decision pb.Deletions) {
 			isInResult[key] = true
 		}
 	}
-	// isLost reports whether entry has content that no tool regenerates, that Git's own merge does not protect, and that the result has at no changed path.
-	isLost := func(entry manifest.Entry, tree manifest.Tree) bool {
+	// isLost reports whether entry has content that no tool regenerates, and that the result has at no changed path.
+	isLost := func(entry manifest.Entry) bool {
 		return (entry.Size > 0 || entry.Kind == manifest.Symlink) && !isInResult[getContentKey(entry)] &&
-			!changeset.IsInGitDirectory(entry.Path) && !changeset.IsRegenerable(m.Rules, entry.Path, tree, m.Saved)
+			(m.Optional.IsSource(entry) || m.Optional.IsRequired(entry.Path) && !changeset.IsInGitDirectory(entry.Path))
 	}
 	for _, sides := range [][2]manifest.Tree{{m.Own, m.Head}, {m.Head, m.Own}} {
 		tree, other := sides[0], sides[1]
@@ -32,10 +32,10 @@ func (m *Merger) ResolveDeletions(decision pb.Deletions) {
 		for before, after := range manifest.Diff(m.Saved, tree) {
 			path := after.Path
 			_, isMerged := m.Merged[path]
-			if !isMerged && getContentKey(after) != getContentKey(before) && !result.Get(path).HasSameContent(after) && isLost(after, tree) {
+			if !isMerged && getContentKey(after) != getContentKey(before) && !result.Get(path).HasSameContent(after) && isLost(after) {
 				droppedPath = path
 			}
-			if after.Kind != before.Kind && result.Get(path).Kind != before.Kind && before.HasSameContent(other.Get(path)) && isLost(before, tree) {
+			if after.Kind != before.Kind && result.Get(path).Kind != before.Kind && before.HasSameContent(other.Get(path)) && isLost(before) {
 				deletedPaths = append(deletedPaths, path)
 			}
 		}

@@ -32,6 +32,8 @@ type Merger struct {
 
 	mode       pb.MergeMode
 	readTheirs FileReader
+	// isUpstreamOutput classifies the entries of Head.
+	isUpstreamOutput func(manifest.Entry) bool
 	// choices, isReplayed and isPossibleTarget are those of a RebaseInput. mergeGroup adds the roots of groups to choices.
 	choices                      Choices
 	isReplayed, isPossibleTarget map[string]bool
@@ -53,7 +55,7 @@ func (m *Mount) NewMerger(mode pb.MergeMode, head manifest.Tree, readTheirs File
 	return &Merger{
 		Mount: m, mode: mode, Head: head, readTheirs: readTheirs, isDeletedTwice: map[string]bool{}, isRecreated: map[string]bool{},
 		Entries: map[string]manifest.Entry{}, Merged: map[string][]byte{}, Unresolved: map[string]string{},
-		isOverridden: map[string]bool{},
+		isOverridden: map[string]bool{}, isUpstreamOutput: m.Optional.WithCacheDirectories(head),
 	}
 }
 
@@ -83,11 +85,10 @@ func (m *Merger) MergeChange(ctx context.Context, c changeset.Change) error {
 		m.keepPossibleTarget(path)
 	case c.Group != nil:
 		m.Unresolved[path] = ReasonAtomic
-	case m.Rules.GetMergeMode(path, m.mode) == pathrules.MergeNone &&
-		(!m.YieldsOutputs && !m.wasOmitted(path) && !m.Rules.IsIgnoredOutput(path) || !m.isRegenerable(path)):
+	case m.Rules.GetMergeMode(path, m.mode) == pathrules.MergeNone && !m.isRegenerable(path):
 		m.Unresolved[path] = m.explainMergeNone(path)
 	case c.Before.HasSameContent(upstream), c.After.Kind != manifest.File && c.After.HasSameContent(upstream):
-	case m.IsRequiredOutput[path] && c.After.HasSameContent(upstream) && changeset.IsRegenerable(m.Rules, path, m.Own): // Both sides moved an output.
+	case m.Optional.IsRequired(path) && c.After.HasSameContent(upstream) && m.Optional.IsRegenerable(c.After): // Both sides moved an output.
 	case m.isRegenerable(path):
 		if !isParentDeleted {
 			m.skip(path)

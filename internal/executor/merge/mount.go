@@ -41,8 +41,8 @@ type Input struct {
 	IsDiverged func(path string) bool
 	// IsSelected is nil unless the commit saves only some paths.
 	IsSelected func(path string) bool
-	// IsRequiredOutput has the paths that never yield to upstream, even if they are regenerable.
-	IsRequiredOutput map[string]bool
+	// Optional says which of the mount's changes may yield to upstream.
+	Optional *changeset.OptionalChanges
 	// ListRequiredUpstream returns those of paths that another commit wrote as more than a regenerable file.
 	ListRequiredUpstream func(ctx context.Context, paths []string) ([]string, error)
 	// NoMergeReason, unless it is empty, is the conflict of every file whose content would be merged.

@@ -55,7 +55,7 @@ func (m *Merger) findCommonMove(c changeset.Change, upstream manifest.Entry) (so
 func (m *Merger) checkCommonDeletions() {
 	for path := range m.isDeletedTwice {
 		if m.mergedPath != "" && m.Saved.Get(path).Size > 0 && m.Saved.Get(path).Kind == manifest.File && m.GetChoice(path) == Neither &&
-			!changeset.IsRegenerable(m.Rules, path, m.Saved) {
+			!m.Optional.IsRegenerablePath(path) {
 			m.Unresolved[path] = fmt.Sprintf("both sides deleted it, and may have moved it into the merged file %q; "+
 				"if they have not, rebase with --theirs for it and the same --merge", m.mergedPath)
 		}
@@ -74,7 +74,7 @@ func (m *Merger) addUnselectedChanges() {
 		}
 		if c := (changeset.Change{Before: before, After: after}); c.IsDeletedOnBothSides(upstream) {
 			m.isDeletedTwice[path] = true
-		} else if after.Kind == manifest.File && upstream.Kind == manifest.File && !changeset.IsRegenerable(m.Rules, path, m.Own) {
+		} else if after.Kind == manifest.File && upstream.Kind == manifest.File && !m.Optional.IsRegenerable(after) {
 			m.mergedPath = path
 		}
 	}

@@ -3,21 +3,24 @@ package merge
 import (
 	"context"
 
-	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 // isRegenerable reports whether upstream's version of path wins without a conflict.
 func (m *Merger) isRegenerable(path string) bool {
-	return !m.IsRequiredOutput[path] && (m.mode != pb.MergeMode_MERGE_MODE_NONE || m.YieldsOutputs || m.wasOmitted(path)) &&
-		changeset.IsRegenerable(m.Rules, path, m.Own, m.Head)
+	if m.mode == pb.MergeMode_MERGE_MODE_NONE && !m.YieldsOutputs && !m.wasOmitted(path) {
+		return false
+	} else if !m.Own.Get(path).Exists() && !m.Saved.Get(path).Exists() {
+		return m.isUpstreamOutput(m.Head.Get(path)) // checkDeletedOutputs asks storage how upstream decided.
+	}
+	return m.Optional.MayYield(path)
 }
 
 // wasOmitted reports whether storage left a regenerable path, or a directory above it, out of an earlier commit of the mount.
 // The head then differs from what the mount saved, although nobody changed it.
 func (m *Merger) wasOmitted(path string) bool {
-	for ; path != "" && changeset.IsRegenerable(m.Rules, path, m.Own, m.Saved); path, _ = manifest.SplitPath(path) {
+	for ; path != "" && m.Optional.IsRegenerablePath(path); path, _ = manifest.SplitPath(path) {
 		if m.IsDiverged(path) {
 			return true
 		}
@@ -99,7 +102,7 @@ func (m *Merger) restoreSource(source string) bool {
 
 // keepPossibleTarget reports whether the output at path may stay without the omitted ones. Otherwise it conflicts.
 func (m *Merger) keepPossibleTarget(path string) bool {
-	isKept := changeset.IsPartlySavable(m.Rules, path, m.Own)
+	isKept := m.Optional.IsPartlySavable(path)
 	if !isKept {
 		m.Unresolved[path] = "an earlier commit omitted these outputs, and the executor has not recorded whether this one is a deleted file that was moved"
 	}

@@ -64,8 +64,6 @@ type RebaseInput struct {
 	ForgottenPaths []string
 	// IsPossibleTarget has the outputs that may be moved sources, and that differ from the head only because storage omitted an earlier change.
 	IsPossibleTarget map[string]bool
-	// OmittedMoves maps the targets of moves between regenerable paths to their sources.
-	OmittedMoves map[string]string
 }
 
 // Rebase merges all changes. It compares content, not history.
@@ -88,7 +86,7 @@ func (m *Merger) Rebase(ctx context.Context, input RebaseInput) error {
 	if err := m.Finish(ctx); err != nil {
 		return err
 	}
-	m.undoDroppedMoves(input.OmittedMoves)
+	m.undoDroppedMoves(m.Optional.OmittedMoves)
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/gitindex"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -62,8 +63,11 @@ func editRandomly(random *rand.Rand, side string) files {
 
 // rebaseFiles returns the merger of a rebase under union, and its result, which is nil after a conflict.
 func rebaseFiles(t *testing.T, own, upstream files, choice Side, deletions pb.Deletions) (*Merger, files) {
+	saved := gitindex.Source{Tree: baseFiles.toTree()}
+	outputs := changeset.NewOutputs(t.Context(), pathrules.Default, saved, saved, gitindex.Source{Tree: own.toTree()})
 	mount := NewMount(Input{
-		Rules: pathrules.Default, Base: baseFiles.toTree(), Saved: baseFiles.toTree(), Own: own.toTree(), ReadSaved: baseFiles.readFile, ReadOwn: own.readFile,
+		Optional: changeset.FindOptionalChanges(changeset.OptionalInput{Outputs: outputs}),
+		Rules:    pathrules.Default, Base: baseFiles.toTree(), Saved: baseFiles.toTree(), Own: own.toTree(), ReadSaved: baseFiles.readFile, ReadOwn: own.readFile,
 		IsDiverged: func(string) bool { return false }, ListRequiredUpstream: func(context.Context, []string) ([]string, error) { return nil, nil },
 		Memory: semaphore.NewWeighted(1 << 20), MaxBytes: 1 << 20,
 	})

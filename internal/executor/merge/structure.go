@@ -38,7 +38,7 @@ func (m *Merger) mergeStructure() {
 func (m *Merger) resolveMissingParent(path, parent string) {
 	switch choice := m.GetChoice(path); {
 	case choice == Neither && m.isPossibleTarget[path] && !m.keepPossibleTarget(path):
-	case choice == Ours, choice == Neither && (m.IsRequiredOutput[path] || m.isPossibleTarget[path]) && m.wasOmitted(parent):
+	case choice == Ours, choice == Neither && (m.Optional.IsRequired(path) || m.isPossibleTarget[path]) && m.wasOmitted(parent):
 		for ancestor := range manifest.Ancestors(path) {
 			if result := m.GetResult(ancestor); ancestor == "" || result.Kind == manifest.Directory {
 				continue

@@ -47,6 +47,8 @@ type directoryClass struct {
 	group *Group
 	// stores have their markers in the directory.
 	stores []*store
+	// isInstalled says that the directory is at or below a package directory.
+	isInstalled bool
 }
 
 // mainFile is what is known about a file of whole pages.
@@ -122,6 +124,7 @@ func (c *Classifier) classifyDirectory(target string) *directoryClass {
 	if target != "" {
 		parent, name := manifest.SplitPath(target)
 		directory.parent = c.classifyDirectory(parent)
+		directory.isInstalled = directory.parent.isInstalled || c.rules.IsPackageDirectory(target)
 		if directory.group = directory.parent.group; directory.group == nil {
 			directory.group = c.findGroup(directory.parent, name, true)
 		}
@@ -155,7 +158,7 @@ func (c *Classifier) findGroup(directory *directoryClass, name string, isDirecto
 			group = group.Join(&Group{Directory: directory.path, Globs: []GroupGlob{{Name: s.members}}})
 		}
 	}
-	if !isDirectory {
+	if !isDirectory && !directory.isInstalled {
 		group = group.Join(c.findFileGroup(directory.path, name))
 	}
 	if group == nil {

@@ -9,20 +9,20 @@ import (
 )
 
 // agentOutputDirectories hold dependencies, builds, coverage reports and caches. Sources can have such a name too, but Git does not ignore those.
-var agentOutputDirectories = []string{
-	"node_modules", "bower_components", ".pnpm-store", ".venv", "venv", ".tox", ".nox", "*.egg-info",
-	"dist", "build", "target", ".next", ".nuxt", ".svelte-kit", "_build",
+var agentOutputDirectories = slices.Concat(packageDirectories, []string{
+	"*.egg-info", "dist", "build", "target", ".next", ".nuxt", ".svelte-kit", "_build",
 	"coverage", "htmlcov", ".nyc_output",
 	".cache", ".turbo", ".parcel-cache", ".gradle", ".mypy_cache", ".ruff_cache", ".hypothesis",
-}
+})
 
 // agentOutputFiles are written beside the sources by each install, test, build or lint. Libraries often ignore their lock files.
 var agentOutputFiles = []string{
-	"Cargo.lock", "package-lock.json", "pnpm-lock.yaml", "yarn.lock", "uv.lock", "poetry.lock", "coverage.xml", ".eslintcache", "*.tsbuildinfo",
+	"Cargo.lock", "package-lock.json", "pnpm-lock.yaml", "yarn.lock", "uv.lock", "poetry.lock", "coverage.xml", ".eslintcache",
 }
 
-// agentOutputDatabases are SQLite files of coverage.py and mypy. A database is an atomic group and so never regenerable: any two jobs would conflict.
-var agentOutputDatabases = []string{".coverage", "**/.mypy_cache/**/*.db"}
+// agentExcludedFiles cannot be regenerable. Those of coverage.py and mypy are databases, on which any two jobs would conflict.
+// tsc trusts its record of a build, which must not stay in the workspace while the outputs that it describes are replaced.
+var agentExcludedFiles = []string{".coverage", "**/.mypy_cache/**/*.db", "*.tsbuildinfo"}
 
 // notesDirectory is anchored, because a package of sources can have that name.
 const notesDirectory = "/memory/"
@@ -41,7 +41,7 @@ func ExpandProfile(name string) (*pb.PathRules, error) {
 		{Glob: "*.md", Mode: string(MergeUnion)}, {Glob: "*.jsonl", Mode: string(MergeUnion)}, {Glob: "*.json", Mode: string(MergeJSON)},
 		{Glob: "**/{" + strings.Join(agentOutputDirectories, ",") + "}/**/*.{md,jsonl,json}", Mode: string(MergeNone)},
 	}}
-	rules.Exclude = slices.Clone(agentOutputDatabases)
+	rules.Exclude = slices.Clone(agentExcludedFiles)
 	for _, directory := range agentOutputDirectories {
 		rules.RegenerableIfIgnored = append(rules.RegenerableIfIgnored, directory+"/")
 	}

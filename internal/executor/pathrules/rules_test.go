@@ -13,11 +13,15 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-func TestRegenerablePaths(t *testing.T) {
-	rules, err := New(nil)
+func TestTrailingSlashMatchesOnlyDirectories(t *testing.T) {
+	rules, err := New(&pb.PathRules{Regenerable: []string{"build/", "out/**", "*.o"}, RegenerableIfIgnored: []string{"dist/", "__pycache__"}})
 	require.NoError(t, err)
-	for path, expected := range map[string]bool{"a/__pycache__": true, "__pycache__/m.pyc": true, ".git/__pycache__/m.pyc": false, "m.pyc": false} {
-		require.Equal(t, expected, rules.IsRegenerable(path), path)
+	// The results are those for a directory and for a file.
+	for path, expected := range map[string][2]RegenerableMatch{
+		"a/__pycache__": {MatchDefault, MatchIfIgnored}, "scripts/build": {MatchDeclared, NoMatch}, "out": {MatchDeclared, NoMatch},
+		"a.o": {MatchDeclared, MatchDeclared}, "dist": {MatchIfIgnored, NoMatch}, "build/a": {}, "m.pyc": {},
+	} {
+		require.Equal(t, expected, [2]RegenerableMatch{rules.MatchRegenerable(path, true), rules.MatchRegenerable(path, false)}, path)
 	}
 }
 

@@ -153,7 +153,7 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 			l.getSavedMessage(savedPaths, c.After.Path).ChangeSetId = resumedGroups.GetIds()[0]
 		}
 	}
-	moves, err := findMoves(ctx, l, capture, l.rules)
+	moves, err := findMoves(ctx, l, capture, l.outputs)
 	if err != nil {
 		return nil, err
 	}

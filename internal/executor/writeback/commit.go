@@ -46,10 +46,7 @@ type commit struct {
 	times         timePlan
 	uploader      *upload.Uploader
 	attemptCount  uint32
-	// isRequiredOutput is the result of findRequiredOutputs.
-	isRequiredOutput map[string]bool
-	// savesOutputsPerPath is set if a file in a cache directory may be a moved source.
-	savesOutputsPerPath bool
+	optional      *changeset.OptionalChanges
 	// scopes gives the reason for each precondition.
 	scopes              map[changeset.Scope]string
 	replacedDirectories []string
@@ -112,8 +109,9 @@ func (c *commit) saveChanges(ctx context.Context) (response *pb.CommitResponse, 
 	}
 	defer func() { c.clearMoves(response) }()
 	c.gitGroups = c.findGitGroups()
+	c.optional = l.findOptionalChanges(capture, c.changes, c.moves)
 	c.addDivergedParents()
-	if err := cmp.Or(c.planTimes(ctx), l.ignoredOutputs.GetError()); err != nil {
+	if err := cmp.Or(c.planTimes(ctx), l.outputs.GetError()); err != nil {
 		return nil, err
 	}
 	if err := l.repairCapturedChunks(ctx, capture); err != nil {
@@ -183,6 +181,7 @@ func (c *commit) addDivergedParents() {
 	}
 	if len(parents) > 0 {
 		slices.SortFunc(c.changes, func(a, b changeset.ListedChange) int { return cmp.Compare(a.GetPath(), b.GetPath()) })
+		c.optional = c.findOptionalChanges(c.capture, c.changes, c.moves)
 	}
 }
 

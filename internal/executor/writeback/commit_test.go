@@ -100,7 +100,7 @@ func TestRoleDecisions(t *testing.T) {
 		`printf 'out: in\n\tcp in out\n' > Makefile; mkdir -p .git __pycache__ cleaned/__pycache__; touch in __pycache__/old cleaned/__pycache__/old`,
 		"echo 1 | tee in out m.py .git/a __pycache__/new; rm __pycache__/old cleaned/__pycache__/old; mkdir target; touch target/CACHEDIR.TAG target/a.db", "")
 	loop.times.roles = map[string]pb.ChangeRole{}
-	classifier := changeset.NewBuildClassifier(loop.rules, loop.capture.Tree, loop.capture.ReadChunk)
+	classifier := changeset.NewBuildClassifier(loop.outputs.IsOutput, loop.capture.Tree, loop.capture.ReadChunk)
 	require.True(t, loop.classifyChanges(t.Context(), classifier))
 	roles := map[string]pb.ChangeRole{}
 	for change := range loop.changes.All() {

@@ -53,9 +53,9 @@ type CommitState struct {
 	mountID     id.Mount
 	workspaceID id.Workspace
 	record      *pb.LocalMount
-	// rules has the condition ignoredOutputs, which is that of the last capture whose changes were listed.
-	rules          *pathrules.Rules
-	ignoredOutputs *changeset.IgnoredOutputs
+	rules       *pathrules.Rules
+	// outputs is that of the last capture whose changes were listed.
+	outputs *changeset.Outputs
 	// state is the stored form of protocol, with the fields that are not the protocol's.
 	state    *pb.CommitState
 	protocol commitfsm.State

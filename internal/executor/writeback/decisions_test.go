@@ -92,7 +92,7 @@ func editDirectory(t *testing.T, message *pb.PathRules, baseScript, script strin
 	runScript(script)
 	rules, err := pathrules.New(message)
 	require.NoError(t, err)
-	return &CommitState{rules: rules, base: commitStateBase{mount: d}, savedTree: d.tree}, d
+	return &CommitState{rules: rules, state: &pb.CommitState{}, base: commitStateBase{mount: d}, savedTree: d.tree}, d
 }
 
 // decisions lists paths, separated by spaces.

@@ -8,6 +8,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/gitindex"
+	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -17,11 +18,8 @@ func (l *CommitState) newSavedSource() gitindex.Source {
 	return gitindex.Source{Tree: l.savedTree, ReadChunk: l.readSavedChunk}
 }
 
-// bindIgnoredOutputs makes the regenerable-if-ignored rules hold for capture, until the next call.
-func (l *CommitState) bindIgnoredOutputs(ctx context.Context, capture *snapshot.Capture) {
-	if l.ignoredOutputs = nil; !l.rules.HasConditionalRules() {
-		return
-	}
+// newOutputs decides which paths of capture are regenerable under rules.
+func (l *CommitState) newOutputs(ctx context.Context, capture *snapshot.Capture, rules *pathrules.Rules) *changeset.Outputs {
 	base := l.newSavedSource() // A live rebase changes the saved tree, and the mount need not have that generation.
 	if mounted := l.base; l.GetRebased() == nil {
 		base = gitindex.Source{Tree: mounted.Tree(), ReadChunk: func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
@@ -29,8 +27,7 @@ func (l *CommitState) bindIgnoredOutputs(ctx context.Context, capture *snapshot.
 		}}
 	}
 	capture = new(*capture) // The caller's gets other indexes.
-	l.ignoredOutputs = changeset.NewIgnoredOutputs(ctx, base, l.newSavedSource(), gitindex.Source{Tree: capture.Tree, ReadChunk: capture.ReadChunk})
-	l.rules = l.rules.BindCondition(l.ignoredOutputs.Contains)
+	return changeset.NewOutputs(ctx, rules, base, l.newSavedSource(), gitindex.Source{Tree: capture.Tree, ReadChunk: capture.ReadChunk})
 }
 
 // findCommittedChanges is findSavableChanges without the private checkouts. A checkpoint, a rebase and a commit to a fork keep those.
@@ -41,9 +38,10 @@ func (l *CommitState) findCommittedChanges(
 		return changes, skipped, private, err
 	}
 	private, err = changeset.FindPrivateCheckouts(ctx, changeset.CheckoutInput{
-		Rules: l.rules, Saved: l.newSavedSource(), Own: gitindex.Source{Tree: capture.Tree, ReadChunk: capture.ReadChunk}, Changes: changes,
+		Rules: l.rules, Outputs: l.outputs, Changes: changes,
+		Saved: l.newSavedSource(), Own: gitindex.Source{Tree: capture.Tree, ReadChunk: capture.ReadChunk},
 		IsIncluded: func(path string) bool { return capture.Included != nil && capture.Included.Contains(path) },
-		FindMoves:  func() (changeset.Moves, error) { return findMoves(ctx, l, capture, l.rules) },
+		FindMoves:  func() (changeset.Moves, error) { return findMoves(ctx, l, capture, l.outputs) },
 	})
 	if apierror.HasCode(err, apierror.NotFound) { // The saved content was collected after the lease expired, so nothing is proved.
 		err = nil
@@ -70,7 +68,7 @@ func (l *CommitState) findUnsavedChanges(
 
 // findSavedTouches is findTouches without the outputs of private checkouts, which would look current beside the saved sources.
 func (l *CommitState) findSavedTouches(ctx context.Context, capture *snapshot.Capture, private changeset.PrivateCheckouts) []manifest.Entry {
-	return slices.DeleteFunc(l.findTouches(ctx, capture), func(entry manifest.Entry) bool { return private.IsSkippedOutput(l.rules, capture.Tree, entry.Path) })
+	return slices.DeleteFunc(l.findTouches(ctx, capture), func(entry manifest.Entry) bool { return private.IsSkippedOutput(l.outputs, entry) })
 }
 
 // checkPrivateConflicts refuses a commit that would move the workspace's branch without a checkout of its new commit.

@@ -3,6 +3,7 @@ package writeback
 import (
 	"context"
 
+	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/commitfsm"
 	"github.com/quillfern/snapws/internal/executor/merge"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
@@ -10,14 +11,14 @@ import (
 )
 
 // newMergeMount returns the mount's side of the merges of capture. The caller closes it.
-func (l *CommitState) newMergeMount(capture *snapshot.Capture, isRequiredOutput map[string]bool) *merge.Mount {
+func (l *CommitState) newMergeMount(capture *snapshot.Capture, optional *changeset.OptionalChanges) *merge.Mount {
 	input := merge.Input{
 		Rules: l.rules, Base: l.base.Tree(), Saved: l.savedTree, Own: capture.Tree, ReadSaved: l.readSaved, ReadOwnChunk: capture.ReadChunk,
 		ReadOwn: func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
 			return readCaptured(ctx, capture, entry)
 		},
-		IsDiverged:       func(path string) bool { return l.saved[path].diverged },
-		IsRequiredOutput: isRequiredOutput, ListRequiredUpstream: l.listRequiredUpstream, Memory: l.mergeBytes, MaxBytes: getMaxMergeBytes(),
+		IsDiverged: func(path string) bool { return l.saved[path].diverged },
+		Optional:   optional, ListRequiredUpstream: l.listRequiredUpstream, Memory: l.mergeBytes, MaxBytes: getMaxMergeBytes(),
 	}
 	if capture.Selection != nil {
 		input.IsSelected = capture.Selection.Contains

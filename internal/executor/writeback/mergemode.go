@@ -11,7 +11,7 @@ func (c *commit) mayMerge() bool {
 	if c.request.GetAcceptSuperseded() || !commitfsm.MayMergeFiles(c.GetCopyGroups()) {
 		return false
 	}
-	if c.request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE || len(c.gitGroups) > 0 || c.savesOutputsPerPath {
+	if c.request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE || len(c.gitGroups) > 0 || c.optional != nil && c.optional.SavesCacheFiles {
 		return true
 	}
 	if c.hasMergeRules() {

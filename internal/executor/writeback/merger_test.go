@@ -35,8 +35,8 @@ func newTestLoop(t *testing.T, mode pb.MergeMode, baseScript, ownScript, upstrea
 	var err error
 	c.changes, _, err = l.findSavableChanges(t.Context(), c.capture)
 	require.NoError(t, err)
-	c.gitGroups = c.findGitGroups()
-	loop := &mergeLoop{commit: c, own: l.newMergeMount(c.capture, nil)}
+	c.gitGroups, c.optional = c.findGitGroups(), l.findOptionalChanges(c.capture, c.changes, nil)
+	loop := &mergeLoop{commit: c, own: l.newMergeMount(c.capture, c.optional)}
 	return loop, loop.own.NewMerger(mode, upstream.Tree, func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
 		return readCaptured(ctx, upstream, entry)
 	})

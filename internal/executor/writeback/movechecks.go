@@ -10,7 +10,6 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
-	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -22,21 +21,12 @@ const releasedRetainedID = 2
 const reasonUntracedMove = "regenerable files would be omitted, and the executor has not recorded whether one is a deleted file that was moved; " +
 	"repeat the commit with --omit . and with --save PATH for each moved file to keep"
 
-// newBaseline returns what the changes of the mount of l are relative to.
-func newBaseline(l *CommitState) changeset.Baseline {
-	return changeset.Baseline{Tree: l.savedTree, Rules: l.rules, Moves: l.state.GetMoves(), GetID: l.getSavedDirectoryID}
-}
-
-// findMoves returns the moves in capture, a capture of the mount of l, that matter under rules.
-func findMoves(ctx context.Context, l *CommitState, capture *snapshot.Capture, rules *pathrules.Rules) (changeset.Moves, error) {
+// findMoves returns the moves in capture, a capture of the mount of l, that matter for outputs.
+func findMoves(ctx context.Context, l *CommitState, capture *snapshot.Capture, outputs *changeset.Outputs) (changeset.Moves, error) {
 	if l.proposal != nil && l.proposal.forkMerge == nil { // A fork has no record of renames, so any of its deletions may be a move.
 		return changeset.ParseMoves(l.state.GetMoves()), nil // The checkpoint has found them.
 	}
-	baseline := newBaseline(l)
-	if l.ignoredOutputs != nil {
-		rules = rules.BindCondition(l.ignoredOutputs.Contains)
-	}
-	baseline.Rules, baseline.Moves = rules, slices.Clip(baseline.Moves)
+	baseline := changeset.Baseline{Tree: l.savedTree, Outputs: outputs, Moves: slices.Clip(l.state.GetMoves()), GetID: l.getSavedDirectoryID}
 	for path, saved := range l.saved {
 		if saved.isMoveTarget {
 			baseline.Moves = append(baseline.Moves, &pb.Move{Target: []byte(path)})
@@ -64,15 +54,9 @@ func (c *commit) checkMoves(ctx context.Context) (err error) {
 	if err := c.checkOmittedPaths(); err != nil {
 		return err
 	}
-	if c.moves, err = findMoves(ctx, c.CommitState, c.capture, c.rules); err != nil || len(c.moves) == 0 {
+	if c.moves, err = findMoves(ctx, c.CommitState, c.capture, c.outputs); err != nil || len(c.moves) == 0 {
 		return err
 	}
-	mayEnterCache := c.moves.MayEnterCache(newBaseline(c.CommitState), c.capture.Tree)
-	isPartlySavable := changeset.MemoizePartlySavable(c.rules, c.capture.Tree)
-	c.savesOutputsPerPath = mayEnterCache && slices.ContainsFunc(c.changes, func(listed changeset.ListedChange) bool {
-		entry := listed.Expand().After
-		return entry.Exists() && entry.Kind != manifest.Directory && isPartlySavable(entry.Path)
-	})
 	err = changeset.CheckExcludedMoves(c.moves, c.listDeletedPaths(), c.listExcludedPaths(), changeset.NewOverrides(c.request))
 	if err != nil || !c.isPartial() {
 		return err
@@ -100,7 +84,7 @@ func (c *commit) checkOmittedPaths() error {
 		path := string(encodedPath)
 		change, _ := c.changes.Find(path)
 		isWritten := change.After.Exists() && (!change.Before.Exists() || change.Before.Kind == change.After.Kind && !change.IsDirectory())
-		if !isWritten || changeset.IsRegenerable(c.rules, path, c.capture.Tree) || changeset.NewOverrides(c.request).IsAncestor(path) {
+		if !isWritten || c.outputs.IsRegenerable(change.After) || changeset.NewOverrides(c.request).IsAncestor(path) {
 			continue
 		}
 		if !slices.ContainsFunc(c.listExcludedPaths(), func(excludedPath string) bool { return manifest.IsWithin(excludedPath, path) }) {
@@ -113,7 +97,7 @@ func (c *commit) checkOmittedPaths() error {
 
 // isPossibleTarget reports whether the output at path yields only to upstream's change of that path, because it may be a moved file.
 func (c *commit) isPossibleTarget(path string) bool {
-	return c.savesOutputsPerPath && changeset.IsPartlySavable(c.rules, path, c.capture.Tree)
+	return c.optional.SavesCacheFiles && c.outputs.IsPartlySavable(path)
 }
 
 // listDeletedPaths returns the files and links that the commit removes, in path order.
@@ -133,7 +117,7 @@ func (c *commit) addMovePrecondition() {
 	}
 	var outputPaths []string
 	for change := range c.changes.All() {
-		if change.After.Exists() && change.After.Kind != manifest.Directory && c.times.getRole(change.After) == changeset.RoleRegenerable {
+		if change.After.Exists() && change.After.Kind != manifest.Directory && c.optional.Contains(change.After.Path) {
 			outputPaths = append(outputPaths, change.After.Path)
 		}
 	}
@@ -163,7 +147,7 @@ func (c *commit) annotateMoveConflict(err error) error {
 }
 
 // findPossibleTargets returns merge.RebaseInput.IsPossibleTarget.
-func (l *CommitState) findPossibleTargets(ctx context.Context, tree manifest.Tree, changes changeset.List, moves changeset.Moves) (map[string]bool, error) {
+func (l *CommitState) findPossibleTargets(ctx context.Context, changes changeset.List, moves changeset.Moves) (map[string]bool, error) {
 	if !moves.HasUnknownTarget() {
 		return nil, nil
 	}
@@ -171,7 +155,7 @@ func (l *CommitState) findPossibleTargets(ctx context.Context, tree manifest.Tre
 	for c := range changes.All() {
 		path, wasOmitted := c.After.Path, false
 		for ancestor := range manifest.Ancestors(path + "/") {
-			wasOmitted = wasOmitted || l.saved[ancestor].diverged && changeset.IsRegenerable(l.rules, ancestor, tree)
+			wasOmitted = wasOmitted || l.saved[ancestor].diverged && l.outputs.IsRegenerablePath(ancestor)
 		}
 		if wasOmitted && c.Group == nil && c.After.Exists() && c.After.Kind != manifest.Directory && !changeset.IsToolState(path) {
 			paths = append(paths, path)

@@ -18,7 +18,7 @@ func (c *commit) backdateUnsavedBuilds(ctx context.Context, inputs map[string]bo
 	if !c.isPartial() {
 		return nil
 	}
-	classifier := changeset.NewBuildClassifier(c.rules, c.capture.Tree, c.capture.ReadChunk)
+	classifier := changeset.NewBuildClassifier(c.outputs.IsOutput, c.capture.Tree, c.capture.ReadChunk)
 	stores := newClassifier(ctx, c.rules, c.capture, c.capture.Tree)
 	hasUnsavedSource, hasUnsavedInput := false, false
 	for change := range changeset.ListContentChanges(c.savedTree, c.capture.Tree).All() {

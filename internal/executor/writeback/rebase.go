@@ -49,7 +49,7 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 	if err := l.repairRebasedChunks(ctx, capture, next); err != nil {
 		return nil, err
 	}
-	moves, err := findMoves(ctx, l, capture, next.rules)
+	moves, err := findMoves(ctx, l, capture, l.newOutputs(ctx, capture, next.rules))
 	if err != nil {
 		return nil, err
 	}
@@ -67,12 +67,11 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 	if err != nil {
 		return nil, err
 	}
-	isPossibleTarget, err := l.findPossibleTargets(ctx, capture.Tree, changes, moves)
+	isPossibleTarget, err := l.findPossibleTargets(ctx, changes, moves)
 	if err != nil {
 		return nil, err
 	}
-	isRequiredOutput, omittedMoves := l.findRequiredOutputs(capture, changes, moves)
-	own := l.newMergeMount(capture, isRequiredOutput)
+	own := l.newMergeMount(capture, l.findOptionalChanges(capture, changes, moves))
 	defer func() {
 		if err != nil {
 			own.Close()
@@ -85,9 +84,9 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 	err = m.Rebase(ctx, merge.RebaseInput{
 		Changes: changes.All(), Choices: choices, Classifier: classifier.Classifier, ReplacedDirectories: replacedDirectories,
 		IsReplayed: listCoveredPaths(l.state.GetSuperseding()), RevertedReplays: l.listRevertedReplays(capture, l.listUndonePaths(capture, changes)),
-		ForgottenPaths: sortKeys(committed), IsPossibleTarget: isPossibleTarget, OmittedMoves: omittedMoves,
+		ForgottenPaths: sortKeys(committed), IsPossibleTarget: isPossibleTarget,
 	})
-	if err := cmp.Or(err, classifier.readErr, l.ignoredOutputs.GetError()); err != nil {
+	if err := cmp.Or(err, classifier.readErr, l.outputs.GetError()); err != nil {
 		return nil, err
 	}
 	l.checkExcludedResults(m, changes, choices)

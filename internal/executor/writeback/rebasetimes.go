@@ -47,7 +47,8 @@ func (l *CommitState) orderRebaseTimes(ctx context.Context, plan *RebasePlan, ca
 		r.entries[entry.Path] = entry
 	}
 	result := r.head.Apply(plan.Changes)
-	classifier := changeset.NewBuildClassifier(l.rules, result, func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
+	isOutput := l.outputs.WithCacheDirectories(result)
+	classifier := changeset.NewBuildClassifier(isOutput, result, func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
 		if r.head.Get(entry.Path).HasSameContent(entry) {
 			return head.ReadChunk(ctx, entry.GetChunk(index), buffer)
 		}

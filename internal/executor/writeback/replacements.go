@@ -43,7 +43,7 @@ func (l *CommitState) lacksDirectoryID(path string) bool {
 // getCreationBase returns the generation after which a creation of directory makes it another one than the mount's, or 0 if none does.
 // Storage may lack a diverged directory, and tools recreate regenerable ones at will.
 func (l *CommitState) getCreationBase(directory string) manifest.Generation {
-	if l.savedTree.Get(directory).Kind != manifest.Directory || l.saved[directory].diverged || changeset.IsRegenerable(l.rules, directory, l.savedTree) {
+	if l.savedTree.Get(directory).Kind != manifest.Directory || l.saved[directory].diverged || l.outputs.IsRegenerable(l.savedTree.Get(directory)) {
 		return 0
 	}
 	return l.getBaseGeneration(directory)
@@ -61,8 +61,7 @@ func (c *commit) getParentBase(change changeset.Change) manifest.Generation {
 // findReplacedDirectories returns the outermost replaced directories, in path order.
 func (l *CommitState) findReplacedDirectories(capture *snapshot.Capture, changes changeset.List) []string {
 	isReplaced := map[string]bool{}
-	isRegenerable := changeset.MemoizeRegenerable(l.rules, capture.Tree)
-	isSource := func(c changeset.Change) bool { return !isRegenerable(c.After.Path) }
+	isSource := func(c changeset.Change) bool { return !l.outputs.IsRegenerableChange(c) }
 	for _, path := range changeset.ListChangedDirectories(capture.Tree, changes, isSource) {
 		switch _, isSaved := l.saved[path]; {
 		case changeset.IsBelowAny(path, isReplaced):

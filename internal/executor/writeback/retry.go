@@ -41,7 +41,7 @@ type mergeLoop struct {
 
 func (c *commit) mergeUntilAccepted(ctx context.Context) (response *pb.CommitResponse, err error) {
 	loop := &mergeLoop{
-		commit: c, own: c.newMergeMount(c.hidePrivateCheckouts(), c.isRequiredOutput),
+		commit: c, own: c.newMergeMount(c.hidePrivateCheckouts(), c.optional),
 		isContended: map[string]bool{}, needsTree: len(c.gitGroups) > 0,
 	}
 	defer loop.own.Close()
@@ -126,7 +126,7 @@ func (l *mergeLoop) reserveAndMerge(ctx context.Context) (*pb.CommitResponse, er
 	for change := range l.changes.All() {
 		path := change.After.Path
 		isMergeable := change.After.Kind == manifest.File && max(change.Before.Size, change.After.Size) <= merge.MaxFileBytes
-		if l.isContended[path] && isMergeable && !l.rules.IsRegenerable(path) && change.Group == nil {
+		if l.isContended[path] && isMergeable && !l.optional.MayYield(path) && change.Group == nil {
 			if _, err := l.own.ReadSides(ctx, change); err != nil && !apierror.HasCode(err, apierror.NotFound) {
 				return nil, err
 			}
@@ -219,14 +219,14 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 	for change := range l.changes.All() {
 		// Upstream may have moved a deleted file to any path, or any file onto a deleted output.
 		if path := change.After.Path; !change.After.Exists() && l.isStale(head, path) {
-			l.needsTree = l.needsTree || change.IsDeletedOnBothSides(head.entries[path].entry) || changeset.IsRegenerable(l.rules, path, l.savedTree)
+			l.needsTree = l.needsTree || change.IsDeletedOnBothSides(head.entries[path].entry) || l.outputs.IsRegenerable(change.Before)
 		}
 	}
 	if l.capture.Selection != nil {
 		for before, after := range manifest.Diff(l.savedTree, l.capture.Tree) {
 			// A merged file may be a move whose source is not selected.
 			l.needsTree = l.needsTree || before.Kind == manifest.File && !after.Exists() && !changeset.IsSelected(l.capture, after.Path) &&
-				!changeset.IsRegenerable(l.rules, after.Path, l.savedTree)
+				!l.outputs.IsRegenerable(before)
 		}
 	}
 	if l.needsTree {
@@ -253,11 +253,11 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 		content, err := l.readStored(ctx, entry, head.index, head.chunks)
 		return content, markHeadMoved(err)
 	})
-	m.YieldsOutputs = l.savesOutputsPerPath
+	m.YieldsOutputs = l.optional.SavesCacheFiles
 	for change := range l.changes.All() {
 		switch path := change.After.Path; {
 		case l.isGitChange(change):
-		case l.request.GetMerge() == pb.MergeMode_MERGE_MODE_NONE && l.times.getRole(change.After) == changeset.RoleRegenerable:
+		case l.request.GetMerge() == pb.MergeMode_MERGE_MODE_NONE && l.optional.Contains(path):
 			// Another commit came first, so storage would omit it.
 			m.Skipped = append(m.Skipped, &pb.SkippedPath{Path: []byte(path), Reason: reasonStaleRegenerable})
 		case !l.isStale(head, path), l.isPossibleTarget(path) && head.entries[path].changedGeneration <= l.getBaseGeneration(path):

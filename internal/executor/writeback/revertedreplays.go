@@ -20,7 +20,7 @@ import (
 func (l *CommitState) listRevertedReplays(capture *snapshot.Capture, undonePaths []string) []string {
 	return slices.DeleteFunc(slices.Clone(undonePaths), func(path string) bool {
 		return uint64(l.getBaseGeneration(path)) >= l.protocol.Duplicates().GetResponse().GetGeneration() ||
-			!capture.Tree.Get(path).HasSameContent(l.savedTree.Get(path)) || changeset.IsRegenerable(l.rules, path, capture.Tree)
+			!capture.Tree.Get(path).HasSameContent(l.savedTree.Get(path)) || l.outputs.IsRegenerablePath(path)
 	})
 }
 

@@ -78,8 +78,6 @@ func (c *commit) skipTouches(touches []manifest.Entry, reason string) {
 
 // planTimes fills c.times from the complete list of changes.
 func (c *commit) planTimes(ctx context.Context) error {
-	var omittedMoves map[string]string
-	c.isRequiredOutput, omittedMoves = c.findRequiredOutputs(c.capture, c.changes, c.moves)
 	touches := c.findSavedTouches(ctx, c.capture, c.private)
 	switch {
 	case len(touches) == 0 && len(c.changes) == 0:
@@ -88,7 +86,7 @@ func (c *commit) planTimes(ctx context.Context) error {
 		c.skipTouches(touches, reasonTimeReadOnly)
 		return nil
 	}
-	classifier := changeset.NewBuildClassifier(c.rules, c.capture.Tree, c.capture.ReadChunk)
+	classifier := changeset.NewBuildClassifier(c.outputs.IsOutput, c.capture.Tree, c.capture.ReadChunk)
 	c.times = timePlan{roles: map[string]pb.ChangeRole{}, touches: touches}
 	hasOutputs := c.classifyChanges(ctx, classifier)
 	for _, entry := range touches {
@@ -101,7 +99,7 @@ func (c *commit) planTimes(ctx context.Context) error {
 			return err
 		}
 		c.addLocalTimes()
-		c.times.removedOutputs = c.listRemovedOutputs(omittedMoves)
+		c.times.removedOutputs = c.listRemovedOutputs()
 	}
 	c.rankTimes()
 	c.addDirectoryTimes()
@@ -111,56 +109,20 @@ func (c *commit) planTimes(ctx context.Context) error {
 	return classifier.Err
 }
 
-// classifyChanges gives each change its role. Storage omits all regenerable changes or none, so the rest must be a valid delta:
-// a directory that another change needs is not regenerable. Nor are the changes of a run that only removes regenerable files.
+// classifyChanges gives each change its role. Storage omits all optional changes or none.
 func (c *commit) classifyChanges(ctx context.Context, classifier *changeset.BuildClassifier) (hasOutputs bool) {
-	isRebuilt, isNeeded, isSavedFile := map[string]bool{}, map[string]bool{}, map[string]bool{}
-	isPartlySavable := changeset.MemoizePartlySavable(c.rules, c.capture.Tree)
 	for change := range c.changes.All() {
-		if !change.After.Exists() {
-			continue
-		}
-		role := changeset.RoleNone
-		if change.After.Kind != manifest.Directory {
-			// The caller of a put has no other copy, and a file that commit --path names may be the target of an unselected move.
-			isRequired := change.Group != nil || c.isRequiredOutput[change.After.Path] || c.sentPaths != nil || c.isNamedOutput(classifier, change.After)
-			role = classifier.ClassifyFile(ctx, change.After, isRequired || c.savesOutputsPerPath && isPartlySavable(change.After.Path))
-		} else if change.Group == nil && classifier.FindRegenerableRoot(change.After) != "" && !c.isNamedOutput(classifier, change.After) {
-			role = changeset.RoleRegenerable
-		}
-		if hasOutputs = hasOutputs || changeset.IsOutputRole(role); role != changeset.RoleSource {
-			c.times.roles[change.After.Path] = role
-		}
-		if root := classifier.FindRegenerableRoot(change.After); role == changeset.RoleRegenerable {
-			isRebuilt[root] = true
-		} else if root != "" {
-			isSavedFile[change.After.Path] = change.After.Kind != manifest.Directory
-			for ancestor := range manifest.Ancestors(change.After.Path) {
-				isNeeded[ancestor] = true
+		path := change.After.Path
+		if c.optional.Contains(path) {
+			c.times.roles[path], hasOutputs = changeset.RoleRegenerable, true
+		} else if change.After.Exists() && change.After.Kind != manifest.Directory {
+			role := classifier.ClassifyFile(ctx, change.After, true)
+			if hasOutputs = hasOutputs || changeset.IsOutputRole(role); role != changeset.RoleSource {
+				c.times.roles[path] = role
 			}
 		}
 	}
-	for directory := range isNeeded {
-		c.times.roles[directory] = changeset.RoleNone
-	}
-	for change := range c.changes.All() {
-		if len(isRebuilt) == 0 || change.After.Exists() || change.Group != nil || changeset.IsBelowAny(change.After.Path, isSavedFile) {
-			continue
-		}
-		if isRebuilt[classifier.FindRegenerableRoot(change.Before)] && !c.isNamedOutput(classifier, change.Before) {
-			c.times.roles[change.After.Path] = changeset.RoleRegenerable
-		}
-	}
 	return hasOutputs
-}
-
-// isNamedOutput reports whether the commit selects a regenerable entry by a path that is regenerable itself.
-func (c *commit) isNamedOutput(classifier *changeset.BuildClassifier, entry manifest.Entry) bool {
-	if c.capture.Selection == nil {
-		return false
-	}
-	parent, _ := manifest.SplitPath(classifier.FindRegenerableRoot(entry))
-	return !c.capture.Selection.Contains(parent)
 }
 
 // rankTimes lets storage advance the commit's sources without making its own outputs stale.

@@ -116,7 +116,7 @@ func (l *CommitState) listUpstreamChanges(head headTree) iter.Seq2[manifest.Entr
 		for saved, upstream := range manifest.Diff(l.savedTree, head.Tree) {
 			// Storage omits only regenerable changes. Any other path has the base's content again because a commit has reverted it.
 			isOmitted := l.saved[saved.Path].diverged && upstream.HasSameContent(l.base.Tree().Get(saved.Path)) &&
-				changeset.IsRegenerable(l.rules, saved.Path, l.savedTree, l.base.Tree())
+				l.outputs.IsRegenerablePath(saved.Path)
 			if !saved.HasSameContent(upstream) && !isOmitted && !yield(saved, upstream) {
 				return
 			}
@@ -242,7 +242,12 @@ func (l *CommitState) Check(ctx context.Context, capture *snapshot.Capture, path
 		return nil, err
 	}
 	reasons, isNamed := l.findStaleReads(tracked, head), changeset.NewScopeSet(slices.Concat(named, sidecars))
+	moves, err := findMoves(ctx, l, capture, l.outputs)
+	if err != nil {
+		return nil, err
+	}
 	c.changes = changes
+	optional := l.findOptionalChanges(capture, changes, moves)
 	var groupScopes []changeset.Scope
 	gitGroups, isVisited := c.findGitGroups(), map[*pathrules.Group]bool{nil: true}
 	for _, listed := range changes {
@@ -256,7 +261,7 @@ func (l *CommitState) Check(ctx context.Context, capture *snapshot.Capture, path
 		isSharedDirectory := upstream.Kind == manifest.Directory && upstream.HasSameContent(own.After)
 		if isNamed.Covers(upstream) {
 			reasons[saved.Path] = reasonRequired
-		} else if isChanged && !isSharedDirectory && !changeset.IsRegenerable(l.rules, saved.Path, capture.Tree) {
+		} else if isChanged && !isSharedDirectory && !optional.IsDisplaceable(saved.Path) {
 			reasons[saved.Path] = "the mount has changed it too"
 		} else if isInChangedGroup.Covers(upstream) {
 			reasons[saved.Path] = "the mount has changed its atomic group"
