@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"io"
 	"math"
 	"os"
@@ -9,14 +10,25 @@ import (
 
 // trackOffset returns the reader that an upload uses in place of content. If content can seek, setOffset leaves it at its
 // initial offset after an error, also if a read is still pending, and otherwise after the bytes that were read.
+// A bytes.Buffer behaves as if it could seek. After an error, any other content that was read counts as consumed.
 func trackOffset(content io.Reader) (_ io.Reader, setOffset func(uploadErr error)) {
+	if content == nil {
+		return nil, func(error) {}
+	} else if buffer, ok := content.(*bytes.Buffer); ok {
+		reader, setOffset := trackOffset(bytes.NewReader(buffer.Bytes()))
+		return reader, func(uploadErr error) {
+			if setOffset(uploadErr); uploadErr == nil {
+				buffer.Next(buffer.Len())
+			}
+		}
+	}
 	seeker, ok := content.(io.ReadSeeker)
 	if !ok {
-		return content, func(error) {}
+		return trackConsumption(content)
 	}
 	offset, err := seeker.Seek(0, io.SeekCurrent)
 	if err != nil {
-		return content, func(error) {}
+		return trackConsumption(content)
 	}
 	// A positioned read moves no offset, so a stalled file does not delay the result. Another type's ReadAt may bypass its Read.
 	if file, ok := content.(*os.File); ok {

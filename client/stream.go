@@ -56,13 +56,16 @@ type uploadPart struct {
 }
 
 // upload runs a client-streaming mutation. The server changes nothing without the last message, so only a failure after that leaves the outcome unknown.
-// After an error it rewinds each content that can seek, so that a repeat sends the same bytes.
+// After an error it rewinds each content that can seek, so that a repeat sends the same bytes. It refuses a repeat with other content that it has read.
 func upload[Response any](ctx context.Context, c *Client,
 	method func(context.Context) (*connect.ClientStreamForClientSimple[pb.UploadRequest, Response], error), parts ...uploadPart,
 ) (_ *Response, resultErr error) {
 	var readErr error
 	var isComplete bool
 	for index := range parts {
+		if err := checkUnconsumed(parts[index].content); err != nil {
+			return nil, err
+		}
 		var setOffset func(error)
 		parts[index].content, setOffset = trackOffset(parts[index].content)
 		defer func() { setOffset(resultErr) }()

@@ -57,6 +57,23 @@ def test_failed_put_rewinds_its_file(client: snapws.Client, workspace: str) -> N
     assert file.read() == b"content"
 
 
+class UnseekableFile(io.BytesIO):
+    def seekable(self):
+        return False
+
+
+def test_repeat_of_a_put_refuses_a_consumed_file(client: snapws.Client, workspace: str, tmp_path) -> None:
+    file = UnseekableFile(b"content")
+    client.put(workspace, "file", b"other", **get_base(client, workspace, 1))
+    with pytest.raises(snapws.UnavailableError):
+        snapws.Client(tmp_path / "absent").put(workspace, "file", file, **get_base(client, workspace, 1))
+    with pytest.raises(snapws.ConflictError):
+        client.put(workspace, "file", file, **get_base(client, workspace, 1))
+    with pytest.raises(snapws.InvalidArgumentError, match="a failed call has read from this UnseekableFile"):
+        client.put(workspace, "file", file, **get_base(client, workspace, 2))
+    assert client.list_files(workspace).generation == 2
+
+
 def test_workspace_id_refuses_a_recreated_workspace(client: snapws.Client, socket: str, workspace: str) -> None:
     workspace_id = client.list_files(workspace).workspace_id
     assert client.put(workspace, "file", b"first", **get_base(client, workspace, 1), workspace_id=workspace_id).changed

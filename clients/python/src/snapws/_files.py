@@ -5,6 +5,7 @@ import contextlib
 import io
 import os
 import stat
+import weakref
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -113,16 +114,51 @@ def read_patch(workspace: str, from_generation: int, to_generation: int, output:
     yield Call("ReadPatch", request, receive=lambda message: _copy_data(message, output))
 
 
+# The files that a failed upload has read and could not rewind, by their id.
+_consumed_uploads: weakref.WeakValueDictionary[int, BinaryIO] = weakref.WeakValueDictionary()
+
+
 def _send_upload(method: str, request: Message, *parts: Message | BinaryIO) -> Operation[Message]:
-    """After a failure, rewind each file that can seek, so that a repeat sends the same bytes."""
-    with contextlib.ExitStack() as on_failure:
-        for part in parts:
-            with contextlib.suppress(AttributeError, OSError, ValueError):
-                if not isinstance(part, dict) and part.seekable():
-                    on_failure.callback(_rewind_upload, part, part.tell())
-        response: Message = yield Call(method, request, is_mutation=True, upload=parts)
-        on_failure.pop_all()
+    """After a failure, rewind each file that can seek, so that a repeat sends the same bytes.
+
+    A repeat with any other file that the failed call has read is refused.
+    """
+    files = [part for part in parts if not isinstance(part, dict)]
+    for file in files:
+        if id(file) in _consumed_uploads:
+            raise InvalidArgumentError(
+                f"a failed call has read from this {type(file).__name__}, which cannot seek, so it would send only "
+                "the remaining bytes; this call sent nothing: repeat it with a new file of the whole content"
+            )
+    offsets = {id(file): _get_offset(file) for file in files}
+    read_ids: set[int] = set()
+    try:
+        response: Message = yield Call(
+            method, request, is_mutation=True, upload=parts, before_read=lambda file: read_ids.add(id(file))
+        )
+    except BaseException:
+        for file in files:
+            if (offset := offsets[id(file)]) is not None:
+                _rewind_upload(file, offset)
+            elif id(file) in read_ids:
+                _consumed_uploads[id(file)] = file
+        raise
     return response
+
+
+def _get_offset(upload: BinaryIO) -> int | None:
+    """Return None if upload cannot seek."""
+    with contextlib.suppress(AttributeError, OSError, ValueError):
+        if upload.seekable():
+            return upload.tell()
+    try:
+        weakref.ref(upload)
+    except TypeError:
+        raise InvalidArgumentError(
+            f"content is a {type(upload).__name__}, which can neither seek nor be weakly referenced; "
+            "derive it from io.RawIOBase, or add __weakref__ to its __slots__"
+        ) from None
+    return None
 
 
 def _rewind_upload(upload: BinaryIO, offset: int) -> None:

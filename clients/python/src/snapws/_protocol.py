@@ -71,6 +71,8 @@ class Call:
     """The call is a stream that stays open after its first message. Its result is a Reservation."""
     upload: Sequence[Message | BinaryIO] | None = None
     """Set for a call whose request is a stream: message is followed by these messages and the bytes of these files."""
+    before_read: Callable[[BinaryIO], object] = lambda _: None
+    """Called with a file of upload before each of its reads."""
     request_id: str = field(default_factory=lambda: os.urandom(16).hex())
 
 
@@ -452,6 +454,7 @@ class _Exchange:
             while True:
                 yield from self._send(request)  # The header precedes the first read, which can take any time.
                 yield from self._wait(is_writing=True)
+                self._call.before_read(part)
                 if (data := (yield from self._read_upload(part))) == b"":
                     break
                 message = self._encode_message({"data": base64.b64encode(data).decode()})
