@@ -59,9 +59,6 @@ func (c *Client) Checkpoint(ctx context.Context, directory string, options Check
 	}
 	waitForForks()
 	response, err := mutate(ctx, c, c.service.Checkpoint, &pb.CheckpointRequest{Directory: path, TtlNs: int64(options.TTL), IsProposal: options.Propose})
-	if info := response.GetCheckpoint(); err == nil && options.Propose && !info.GetIsProposal() {
-		err = newError(ErrInvalidArgument, "the executor is too old to make a proposal, and made the ordinary checkpoint %x", info.GetId())
-	}
 	return CheckpointResult{convertCheckpoint(response.GetCheckpoint()), convertAll(response.GetSkipped(), convertSkipped)}, err
 }
 

@@ -50,6 +50,9 @@ type Client struct {
 	service   pbconnect.ExecutorServiceClient
 	// failedFinalCalls maps a mount's directory to its failed finalCall, until its next commit, rebase, checkpoint or unmount.
 	failedFinalCalls sync.Map
+	// knownFields has the fields that the server has confirmed to checkFields.
+	knownFields sync.Map
+	isGateway   bool
 }
 
 // Close closes the idle connections. Mounts are not affected.
@@ -194,6 +197,16 @@ func (c *Client) pollProgress(ctx context.Context, requestID string, report func
 func call[Request proto.Message, Response any](ctx context.Context, c *Client, lostReplyCode Code,
 	method func(context.Context, Request) (Response, error), request Request,
 ) (Response, error) {
+	if err := c.checkFields(ctx, request); err != nil {
+		return *new(Response), err
+	}
+	return sendCall(ctx, c, lostReplyCode, method, request)
+}
+
+// sendCall is call without checkFields.
+func sendCall[Request proto.Message, Response any](ctx context.Context, c *Client, lostReplyCode Code,
+	method func(context.Context, Request) (Response, error), request Request,
+) (Response, error) {
 	// Connect would send an empty request after its own encoding had failed.
 	if _, err := proto.Marshal(request); err != nil {
 		return *new(Response), newError(ErrInvalidArgument, "names, labels and messages must be UTF-8: %w", err)
@@ -250,7 +263,7 @@ func (c *Client) classifyError(err error, sent bool, lostReplyCode Code) *Error 
 	case !sent:
 		return newError(ErrUnavailable, "%s is unreachable: %w", c.server, err)
 	case code == connect.CodeUnimplemented:
-		return newError(ErrInternal, "%s does not implement this call: %w", c.server, err)
+		return newError(ErrInternal, "%s does not implement this call, so upgrade it: %w", c.server, err)
 	case lostReplyCode == ErrOutcomeUnknown:
 		return newError(ErrOutcomeUnknown, "no reply from %s, so the request may be applied: %w", c.server, err)
 	default:

@@ -72,7 +72,9 @@ func NewWithOptions(options Options) (*Client, error) {
 	// The connections speak HTTP/1.1, on which a count of writes tells whether one request was sent.
 	dialer := &tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: dialTimeout}}
 	transport := &http.Transport{DialTLSContext: countWrites(dialer.DialContext), IdleConnTimeout: gatewayIdleTimeout}
-	return newClient(fmt.Sprintf("gateway %q", options.Endpoint), options.Endpoint, transport, options.Token), nil
+	c := newClient(fmt.Sprintf("gateway %q", options.Endpoint), options.Endpoint, transport, options.Token)
+	c.isGateway = true
+	return c, nil
 }
 
 func newSocketClient(socketPath, token string) *Client {

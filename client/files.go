@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -138,5 +137,5 @@ func (c *Client) createFromTar(ctx context.Context, workspace string, options Cr
 	}
 	request := &pb.CreateFromTarRequest{Workspace: workspace, RequestKey: options.RequestID, Profile: options.Profile}
 	response, err := upload(ctx, c, c.service.CreateFromTar, uploadPart{&pb.UploadRequest{Request: &pb.UploadRequest_Create{Create: request}}, options.FromTar})
-	return convertCreateResult(response), cmp.Or(err, checkProfile(response, options.Profile))
+	return convertCreateResult(response), err
 }

@@ -142,13 +142,6 @@ func (c *Client) Mount(ctx context.Context, workspace, directory string, options
 		request.Owner = &pb.Owner{Uid: options.Owner.UID, Gid: options.Owner.GID}
 	}
 	info, err := c.sendMount(ctx, request, options)
-	if err == nil && len(options.TrackReads) > 0 && info.GetReadTracking() == "" {
-		err = newError(ErrInvalidArgument, "the executor is too old to track reads")
-		if c.Unmount(WithMountID(ctx, info.GetMountId()), directory, UnmountOptions{}) != nil {
-			err = nameKeptMount(err, directory)
-		}
-		return Mount{}, err
-	}
 	return convertMount(info), err
 }
 

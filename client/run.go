@@ -151,6 +151,9 @@ func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, 
 	ctx, stopDetector := c.withStallDetector(ctx)
 	defer stopDetector()
 	r := &run{client: c, workspace: workspace, options: options, result: result, mounts: map[string]Mount{}, stopRenewals: map[string]func() time.Time{}}
+	if err := r.checkCommitOptions(ctx); err != nil {
+		return r.result, err
+	}
 	if err := r.lookUpResult(ctx); err != nil || r.result.Replayed {
 		return r.result, err
 	}
@@ -202,6 +205,17 @@ func (r *run) applyTimeout(ctx context.Context) (context.Context, context.Cancel
 		return context.WithTimeout(ctx, r.options.Timeout)
 	}
 	return context.WithCancel(ctx)
+}
+
+// checkCommitOptions fails before the work if the executor would refuse the options of its commit.
+func (r *run) checkCommitOptions(ctx context.Context) error {
+	request, err := r.options.Commit.encode()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := r.applyTimeout(ctx)
+	defer cancel()
+	return r.client.checkFields(ctx, request)
 }
 
 // lookUpResult adopts the result of an earlier commit with the run's request ID, if there is one.

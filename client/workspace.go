@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"io"
@@ -53,14 +52,7 @@ func (c *Client) Create(ctx context.Context, workspace string, options CreateOpt
 		}
 	}
 	response, err := mutate(ctx, c, c.service.Create, request)
-	return convertCreateResult(response), cmp.Or(err, checkProfile(response, options.Profile))
-}
-
-func checkProfile(response *pb.CreateResponse, profile string) error {
-	if response.GetProfile() != profile {
-		return newError(ErrInvalidArgument, "workspace %q exists without the profile %q, which its executor is too old to know", response.GetWorkspace(), profile)
-	}
-	return nil
+	return convertCreateResult(response), err
 }
 
 // ForkOptions configures Fork.

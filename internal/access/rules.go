@@ -82,6 +82,7 @@ var rules = map[protoreflect.Name]rule{
 	"DeleteCheckpoint":    {rights: admin, isConfinedByHandler: true},
 
 	"GetProgress": {rights: read, selectRights: func(proto.Message) []Right { return nil }, isConfinedByHandler: true},
+	"CheckFields": {rights: read, selectRights: func(proto.Message) []Right { return nil }, isConfinedByHandler: true}, // It names no object.
 
 	"Mount":              {rights: read, selectRights: selectMountRights, workspaces: workspaceField, needsExecutor: true},
 	"HoldReservation":    {rights: write, workspaces: workspaceField, needsExecutor: true, isEndless: true},

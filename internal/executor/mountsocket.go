@@ -45,6 +45,7 @@ var mountSocketProcedures = map[string]bool{
 	pbconnect.ExecutorServiceCommitProcedure:            true,
 	pbconnect.ExecutorServiceAcknowledgeCommitProcedure: true,
 	pbconnect.ExecutorServiceCheckProcedure:             true,
+	pbconnect.ExecutorServiceCheckFieldsProcedure:       true,
 	pbconnect.ExecutorServiceRebaseProcedure:            true,
 	pbconnect.ExecutorServiceReadLogProcedure:           true,
 	pbconnect.ExecutorServiceDiffProcedure:              true,
@@ -216,6 +217,8 @@ func authorizeMountSocket(next connect.UnaryFunc) connect.UnaryFunc {
 
 func (k *mountSocket) authorize(ctx context.Context, message any) error {
 	switch request := message.(type) {
+	case *pb.CheckFieldsRequest:
+		return nil
 	case *pb.GetStatusRequest:
 		return k.translateDirectory(ctx, &request.Directory)
 	case *pb.CheckRequest:

@@ -13,6 +13,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/calltable"
 	"github.com/quillfern/snapws/internal/executor/workspaceapi"
 	"github.com/quillfern/snapws/internal/platform/metrics"
+	"github.com/quillfern/snapws/internal/protoschema"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -44,6 +45,10 @@ func newService(router *workspaceapi.Router) *service {
 	return &service{Router: router, calls: calltable.New(calltable.Config{
 		Role: "gateway", CallSeconds: callSeconds, RunningCalls: runningCalls, ExplainFailure: router.ExplainFailure,
 	})}
+}
+
+func (s *service) CheckFields(_ context.Context, request *pb.CheckFieldsRequest) (*pb.CheckFieldsResponse, error) {
+	return protoschema.CheckFields(request), nil
 }
 
 func (s *service) GetProgress(ctx context.Context, request *pb.GetProgressRequest) (*pb.Progress, error) {

@@ -197,8 +197,10 @@ type CheckpointRecord struct {
 	Inherited []*InheritedCommits `protobuf:"bytes,4,rep,name=inherited,proto3" json:"inherited,omitempty"`
 	// The generation of the original's live rebase, which the checkpoint and the mounts that resume it pin too, or 0.
 	RebasedGeneration uint64 `protobuf:"varint,20,opt,name=rebased_generation,json=rebasedGeneration,proto3" json:"rebased_generation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Since version 5. As in CreateCheckpoint.
+	RequiredVersion uint32 `protobuf:"varint,21,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CheckpointRecord) Reset() {
@@ -262,6 +264,13 @@ func (x *CheckpointRecord) GetInherited() []*InheritedCommits {
 func (x *CheckpointRecord) GetRebasedGeneration() uint64 {
 	if x != nil {
 		return x.RebasedGeneration
+	}
+	return 0
+}
+
+func (x *CheckpointRecord) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
 	}
 	return 0
 }
@@ -785,13 +794,14 @@ const file_checkpoint_proto_rawDesc = "" +
 	"isProposal\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf1\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9c\x02\n" +
 	"\x10CheckpointRecord\x12-\n" +
 	"\x04info\x18\x01 \x01(\v2\x19.snapws.v1.CheckpointInfoR\x04info\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12!\n" +
 	"\fexpiry_clock\x18\x03 \x01(\x03R\vexpiryClock\x129\n" +
 	"\tinherited\x18\x04 \x03(\v2\x1b.snapws.v1.InheritedCommitsR\tinherited\x12-\n" +
-	"\x12rebased_generation\x18\x14 \x01(\x04R\x11rebasedGeneration\"}\n" +
+	"\x12rebased_generation\x18\x14 \x01(\x04R\x11rebasedGeneration\x12)\n" +
+	"\x10required_version\x18\x15 \x01(\rR\x0frequiredVersion\"}\n" +
 	"\x10DeleteCheckpoint\x12#\n" +
 	"\rcheckpoint_id\x18\x01 \x01(\fR\fcheckpointId\x12\x19\n" +
 	"\bmount_id\x18\x02 \x01(\tR\amountId\x12)\n" +

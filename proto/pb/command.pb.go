@@ -1271,8 +1271,10 @@ type OpenMount struct {
 	MergedForkId []byte `protobuf:"bytes,50,opt,name=merged_fork_id,json=mergedForkId,proto3" json:"merged_fork_id,omitempty"`
 	// Since version 4. A workspace with PathRules.track_reads refuses a sender without this, which would ignore that rule.
 	KnowsTrackedReads bool `protobuf:"varint,51,opt,name=knows_tracked_reads,json=knowsTrackedReads,proto3" json:"knows_tracked_reads,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Since version 5. The sender's newest format version, for checkpoint_id. Without it, knows_tracked_reads stands for 4.
+	SupportedVersion uint32 `protobuf:"varint,60,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OpenMount) Reset() {
@@ -1387,6 +1389,13 @@ func (x *OpenMount) GetKnowsTrackedReads() bool {
 		return x.KnowsTrackedReads
 	}
 	return false
+}
+
+func (x *OpenMount) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
 }
 
 // Since version 4. Replaces the generations that an open mount pins for its live rebases. Idempotent.
@@ -2412,9 +2421,11 @@ type CreateCheckpoint struct {
 	// Since version 4. A drain and a TTL leave it unset, because their checkpoint is the only copy of a run's work.
 	IsLimitedByQuota bool `protobuf:"varint,42,opt,name=is_limited_by_quota,json=isLimitedByQuota,proto3" json:"is_limited_by_quota,omitempty"`
 	// Since version 4. As in CheckpointInfo.
-	IsProposal    bool `protobuf:"varint,43,opt,name=is_proposal,json=isProposal,proto3" json:"is_proposal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsProposal bool `protobuf:"varint,43,opt,name=is_proposal,json=isProposal,proto3" json:"is_proposal,omitempty"`
+	// Since version 5. An executor whose newest format version is lower would ignore a part of the description, so it cannot resume the checkpoint.
+	RequiredVersion uint32 `protobuf:"varint,50,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreateCheckpoint) Reset() {
@@ -2522,6 +2533,13 @@ func (x *CreateCheckpoint) GetIsProposal() bool {
 		return x.IsProposal
 	}
 	return false
+}
+
+func (x *CreateCheckpoint) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
 }
 
 type CreateWorkspace struct {
@@ -3497,7 +3515,7 @@ const file_command_proto_rawDesc = "" +
 	"missingSum\x120\n" +
 	"\x14missing_stored_bytes\x18\x03 \x01(\x03R\x12missingStoredBytes\"$\n" +
 	"\x0eRevokeIdentity\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xa3\x04\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xd0\x04\n" +
 	"\tOpenMount\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\fR\amountId\x12\x1c\n" +
 	"\tworkspace\x18\x02 \x01(\tR\tworkspace\x12\x1e\n" +
@@ -3512,7 +3530,8 @@ const file_command_proto_rawDesc = "" +
 	"\x10workspace_prefix\x18/ \x01(\tR\x0fworkspacePrefix\x12&\n" +
 	"\x0fpublic_mount_id\x180 \x01(\tR\rpublicMountId\x12$\n" +
 	"\x0emerged_fork_id\x182 \x01(\fR\fmergedForkId\x12.\n" +
-	"\x13knows_tracked_reads\x183 \x01(\bR\x11knowsTrackedReads\x1a9\n" +
+	"\x13knows_tracked_reads\x183 \x01(\bR\x11knowsTrackedReads\x12+\n" +
+	"\x11supported_version\x18< \x01(\rR\x10supportedVersion\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x01\n" +
@@ -3608,7 +3627,7 @@ const file_command_proto_rawDesc = "" +
 	"\x13previous_generation\x18\x02 \x01(\x04R\x12previousGeneration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\xb4\x03\n" +
+	"generation\"\xdf\x03\n" +
 	"\x10CreateCheckpoint\x12#\n" +
 	"\rcheckpoint_id\x18\x01 \x01(\fR\fcheckpointId\x12,\n" +
 	"\apayload\x18\x02 \x01(\v2\x12.snapws.v1.PayloadR\apayload\x12\x19\n" +
@@ -3621,7 +3640,8 @@ const file_command_proto_rawDesc = "" +
 	"\x12rebased_generation\x18\x14 \x01(\x04R\x11rebasedGeneration\x12-\n" +
 	"\x13is_limited_by_quota\x18* \x01(\bR\x10isLimitedByQuota\x12\x1f\n" +
 	"\vis_proposal\x18+ \x01(\bR\n" +
-	"isProposal\"\xda\x02\n" +
+	"isProposal\x12)\n" +
+	"\x10required_version\x182 \x01(\rR\x0frequiredVersion\"\xda\x02\n" +
 	"\x0fCreateWorkspace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12,\n" +

@@ -3290,6 +3290,95 @@ func (x *HoldReservationResponse) GetReservationId() []byte {
 	return nil
 }
 
+type CheckFieldsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Fields of requests, each as "Message.field".
+	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckFieldsRequest) Reset() {
+	*x = CheckFieldsRequest{}
+	mi := &file_executor_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckFieldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckFieldsRequest) ProtoMessage() {}
+
+func (x *CheckFieldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckFieldsRequest.ProtoReflect.Descriptor instead.
+func (*CheckFieldsRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *CheckFieldsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type CheckFieldsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnknownNames  []string               `protobuf:"bytes,1,rep,name=unknown_names,json=unknownNames,proto3" json:"unknown_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckFieldsResponse) Reset() {
+	*x = CheckFieldsResponse{}
+	mi := &file_executor_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckFieldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckFieldsResponse) ProtoMessage() {}
+
+func (x *CheckFieldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckFieldsResponse.ProtoReflect.Descriptor instead.
+func (*CheckFieldsResponse) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *CheckFieldsResponse) GetUnknownNames() []string {
+	if x != nil {
+		return x.UnknownNames
+	}
+	return nil
+}
+
 type GetProgressRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -3299,7 +3388,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_executor_proto_msgTypes[47]
+	mi := &file_executor_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3400,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[47]
+	mi := &file_executor_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3413,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{47}
+	return file_executor_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetProgressRequest) GetRequestId() string {
@@ -3345,7 +3434,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_executor_proto_msgTypes[48]
+	mi := &file_executor_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3357,7 +3446,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[48]
+	mi := &file_executor_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3370,7 +3459,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{48}
+	return file_executor_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Progress) GetPhase() string {
@@ -3407,7 +3496,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_executor_proto_msgTypes[49]
+	mi := &file_executor_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3419,7 +3508,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[49]
+	mi := &file_executor_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3432,7 +3521,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{49}
+	return file_executor_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DiffRequest) GetWorkspace() string {
@@ -3472,7 +3561,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_executor_proto_msgTypes[50]
+	mi := &file_executor_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3573,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[50]
+	mi := &file_executor_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3586,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{50}
+	return file_executor_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DiffResponse) GetChanges() []*PathChange {
@@ -3521,7 +3610,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_executor_proto_msgTypes[51]
+	mi := &file_executor_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3533,7 +3622,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[51]
+	mi := &file_executor_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3546,7 +3635,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{51}
+	return file_executor_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ForkRequest) GetTtlNs() int64 {
@@ -3595,7 +3684,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_executor_proto_msgTypes[52]
+	mi := &file_executor_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +3696,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[52]
+	mi := &file_executor_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3620,7 +3709,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{52}
+	return file_executor_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RestoreRequest) GetWorkspace() string {
@@ -3656,7 +3745,7 @@ type TagRequest struct {
 
 func (x *TagRequest) Reset() {
 	*x = TagRequest{}
-	mi := &file_executor_proto_msgTypes[53]
+	mi := &file_executor_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3757,7 @@ func (x *TagRequest) String() string {
 func (*TagRequest) ProtoMessage() {}
 
 func (x *TagRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[53]
+	mi := &file_executor_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3770,7 @@ func (x *TagRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagRequest.ProtoReflect.Descriptor instead.
 func (*TagRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{53}
+	return file_executor_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TagRequest) GetWorkspace() string {
@@ -3725,7 +3814,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_executor_proto_msgTypes[54]
+	mi := &file_executor_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3826,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[54]
+	mi := &file_executor_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3839,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{54}
+	return file_executor_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ConfigureRequest) GetWorkspace() string {
@@ -3788,7 +3877,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_executor_proto_msgTypes[55]
+	mi := &file_executor_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3889,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[55]
+	mi := &file_executor_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3902,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{55}
+	return file_executor_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ExportRequest) GetWorkspace() string {
@@ -3854,7 +3943,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_executor_proto_msgTypes[56]
+	mi := &file_executor_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +3955,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[56]
+	mi := &file_executor_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +3968,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{56}
+	return file_executor_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ExportResponse) GetData() []byte {
@@ -3901,7 +3990,7 @@ type ExecutorLocation struct {
 
 func (x *ExecutorLocation) Reset() {
 	*x = ExecutorLocation{}
-	mi := &file_executor_proto_msgTypes[57]
+	mi := &file_executor_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3913,7 +4002,7 @@ func (x *ExecutorLocation) String() string {
 func (*ExecutorLocation) ProtoMessage() {}
 
 func (x *ExecutorLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[57]
+	mi := &file_executor_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3926,7 +4015,7 @@ func (x *ExecutorLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutorLocation.ProtoReflect.Descriptor instead.
 func (*ExecutorLocation) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{57}
+	return file_executor_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ExecutorLocation) GetName() string {
@@ -3966,7 +4055,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_executor_proto_msgTypes[58]
+	mi := &file_executor_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3978,7 +4067,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[58]
+	mi := &file_executor_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3991,7 +4080,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{58}
+	return file_executor_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *LocateResponse) GetExecutors() []*ExecutorLocation {
@@ -4009,7 +4098,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_executor_proto_msgTypes[59]
+	mi := &file_executor_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4021,7 +4110,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[59]
+	mi := &file_executor_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4034,7 +4123,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{59}
+	return file_executor_proto_rawDescGZIP(), []int{61}
 }
 
 type CheckStopRequest struct {
@@ -4046,7 +4135,7 @@ type CheckStopRequest struct {
 
 func (x *CheckStopRequest) Reset() {
 	*x = CheckStopRequest{}
-	mi := &file_executor_proto_msgTypes[60]
+	mi := &file_executor_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4147,7 @@ func (x *CheckStopRequest) String() string {
 func (*CheckStopRequest) ProtoMessage() {}
 
 func (x *CheckStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[60]
+	mi := &file_executor_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4160,7 @@ func (x *CheckStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStopRequest.ProtoReflect.Descriptor instead.
 func (*CheckStopRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{60}
+	return file_executor_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CheckStopRequest) GetNames() []string {
@@ -4091,7 +4180,7 @@ type CheckStopResponse struct {
 
 func (x *CheckStopResponse) Reset() {
 	*x = CheckStopResponse{}
-	mi := &file_executor_proto_msgTypes[61]
+	mi := &file_executor_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4103,7 +4192,7 @@ func (x *CheckStopResponse) String() string {
 func (*CheckStopResponse) ProtoMessage() {}
 
 func (x *CheckStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[61]
+	mi := &file_executor_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +4205,7 @@ func (x *CheckStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckStopResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{61}
+	return file_executor_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CheckStopResponse) GetRemainingNames() []string {
@@ -4421,7 +4510,11 @@ const file_executor_proto_rawDesc = "" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\"@\n" +
 	"\x17HoldReservationResponse\x12%\n" +
-	"\x0ereservation_id\x18\x01 \x01(\fR\rreservationId\"3\n" +
+	"\x0ereservation_id\x18\x01 \x01(\fR\rreservationId\"*\n" +
+	"\x12CheckFieldsRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\":\n" +
+	"\x13CheckFieldsResponse\x12#\n" +
+	"\runknown_names\x18\x01 \x03(\tR\funknownNames\"3\n" +
 	"\x12GetProgressRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\"`\n" +
@@ -4504,7 +4597,7 @@ const file_executor_proto_rawDesc = "" +
 	"\tDeletions\x12\x19\n" +
 	"\x15DELETIONS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eDELETIONS_KEEP\x10\x01\x12\x15\n" +
-	"\x11DELETIONS_RESTORE\x10\x022\x9b\"\n" +
+	"\x11DELETIONS_RESTORE\x10\x022\xe9\"\n" +
 	"\x0fExecutorService\x12=\n" +
 	"\x06Create\x12\x18.snapws.v1.CreateRequest\x1a\x19.snapws.v1.CreateResponse\x12R\n" +
 	"\rCompareSource\x12\x1f.snapws.v1.CompareSourceRequest\x1a .snapws.v1.CompareSourceResponse\x126\n" +
@@ -4532,7 +4625,8 @@ const file_executor_proto_rawDesc = "" +
 	"\x12ListProtectedPaths\x12$.snapws.v1.ListProtectedPathsRequest\x1a%.snapws.v1.ListProtectedPathsResponse\x12L\n" +
 	"\vSetDraining\x12\x1d.snapws.v1.SetDrainingRequest\x1a\x1e.snapws.v1.SetDrainingResponse\x12Z\n" +
 	"\x0fHoldReservation\x12!.snapws.v1.HoldReservationRequest\x1a\".snapws.v1.HoldReservationResponse0\x01\x12A\n" +
-	"\vGetProgress\x12\x1d.snapws.v1.GetProgressRequest\x1a\x13.snapws.v1.Progress\x12U\n" +
+	"\vGetProgress\x12\x1d.snapws.v1.GetProgressRequest\x1a\x13.snapws.v1.Progress\x12L\n" +
+	"\vCheckFields\x12\x1d.snapws.v1.CheckFieldsRequest\x1a\x1e.snapws.v1.CheckFieldsResponse\x12U\n" +
 	"\x0eListWorkspaces\x12 .snapws.v1.ListWorkspacesRequest\x1a!.snapws.v1.ListWorkspacesResponse\x12@\n" +
 	"\aReadLog\x12\x19.snapws.v1.ReadLogRequest\x1a\x1a.snapws.v1.ReadLogResponse\x127\n" +
 	"\x04Diff\x12\x16.snapws.v1.DiffRequest\x1a\x17.snapws.v1.DiffResponse\x12@\n" +
@@ -4583,7 +4677,7 @@ func file_executor_proto_rawDescGZIP() []byte {
 }
 
 var file_executor_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_executor_proto_goTypes = []any{
 	(ReplayedChanges)(0),               // 0: snapws.v1.ReplayedChanges
 	(Deletions)(0),                     // 1: snapws.v1.Deletions
@@ -4634,101 +4728,103 @@ var file_executor_proto_goTypes = []any{
 	(*SetDrainingResponse)(nil),        // 46: snapws.v1.SetDrainingResponse
 	(*HoldReservationRequest)(nil),     // 47: snapws.v1.HoldReservationRequest
 	(*HoldReservationResponse)(nil),    // 48: snapws.v1.HoldReservationResponse
-	(*GetProgressRequest)(nil),         // 49: snapws.v1.GetProgressRequest
-	(*Progress)(nil),                   // 50: snapws.v1.Progress
-	(*DiffRequest)(nil),                // 51: snapws.v1.DiffRequest
-	(*DiffResponse)(nil),               // 52: snapws.v1.DiffResponse
-	(*ForkRequest)(nil),                // 53: snapws.v1.ForkRequest
-	(*RestoreRequest)(nil),             // 54: snapws.v1.RestoreRequest
-	(*TagRequest)(nil),                 // 55: snapws.v1.TagRequest
-	(*ConfigureRequest)(nil),           // 56: snapws.v1.ConfigureRequest
-	(*ExportRequest)(nil),              // 57: snapws.v1.ExportRequest
-	(*ExportResponse)(nil),             // 58: snapws.v1.ExportResponse
-	(*ExecutorLocation)(nil),           // 59: snapws.v1.ExecutorLocation
-	(*LocateResponse)(nil),             // 60: snapws.v1.LocateResponse
-	(*GetClusterStatusRequest)(nil),    // 61: snapws.v1.GetClusterStatusRequest
-	(*CheckStopRequest)(nil),           // 62: snapws.v1.CheckStopRequest
-	(*CheckStopResponse)(nil),          // 63: snapws.v1.CheckStopResponse
-	nil,                                // 64: snapws.v1.MountRequest.LabelsEntry
-	nil,                                // 65: snapws.v1.MountInfo.LabelsEntry
-	nil,                                // 66: snapws.v1.MountInfo.TimingsEntry
-	nil,                                // 67: snapws.v1.CommitResponse.TimingsEntry
-	nil,                                // 68: snapws.v1.MountCheckpoint.LabelsEntry
-	(*PathChange)(nil),                 // 69: snapws.v1.PathChange
-	(MergeMode)(0),                     // 70: snapws.v1.MergeMode
-	(*CheckpointInfo)(nil),             // 71: snapws.v1.CheckpointInfo
-	(*Error)(nil),                      // 72: snapws.v1.Error
-	(*PathRules)(nil),                  // 73: snapws.v1.PathRules
-	(*ListCheckpointsRequest)(nil),     // 74: snapws.v1.ListCheckpointsRequest
-	(*ListWorkspacesRequest)(nil),      // 75: snapws.v1.ListWorkspacesRequest
-	(*ReadLogRequest)(nil),             // 76: snapws.v1.ReadLogRequest
-	(*WatchRequest)(nil),               // 77: snapws.v1.WatchRequest
-	(*ListFilesRequest)(nil),           // 78: snapws.v1.ListFilesRequest
-	(*ReadFileRequest)(nil),            // 79: snapws.v1.ReadFileRequest
-	(*UploadRequest)(nil),              // 80: snapws.v1.UploadRequest
-	(*PurgeRequest)(nil),               // 81: snapws.v1.PurgeRequest
-	(*ListUsageRequest)(nil),           // 82: snapws.v1.ListUsageRequest
-	(*UpdateRulesRequest)(nil),         // 83: snapws.v1.UpdateRulesRequest
-	(*UpdateLabelsRequest)(nil),        // 84: snapws.v1.UpdateLabelsRequest
-	(*UpdateConfigurationRequest)(nil), // 85: snapws.v1.UpdateConfigurationRequest
-	(*SetQuotaRequest)(nil),            // 86: snapws.v1.SetQuotaRequest
-	(*ListQuotasRequest)(nil),          // 87: snapws.v1.ListQuotasRequest
-	(*CreateNamespaceRequest)(nil),     // 88: snapws.v1.CreateNamespaceRequest
-	(*ListNamespacesRequest)(nil),      // 89: snapws.v1.ListNamespacesRequest
-	(*CollectRequest)(nil),             // 90: snapws.v1.CollectRequest
-	(*VerifyRequest)(nil),              // 91: snapws.v1.VerifyRequest
-	(*ListOpenMountsRequest)(nil),      // 92: snapws.v1.ListOpenMountsRequest
-	(*ListContendedPathsRequest)(nil),  // 93: snapws.v1.ListContendedPathsRequest
-	(*ListCheckpointsResponse)(nil),    // 94: snapws.v1.ListCheckpointsResponse
-	(*ListWorkspacesResponse)(nil),     // 95: snapws.v1.ListWorkspacesResponse
-	(*ReadLogResponse)(nil),            // 96: snapws.v1.ReadLogResponse
-	(*GenerationChanges)(nil),          // 97: snapws.v1.GenerationChanges
-	(*ReadPatchResponse)(nil),          // 98: snapws.v1.ReadPatchResponse
-	(*ListFilesResponse)(nil),          // 99: snapws.v1.ListFilesResponse
-	(*ReadFileResponse)(nil),           // 100: snapws.v1.ReadFileResponse
-	(*WorkspaceInfo)(nil),              // 101: snapws.v1.WorkspaceInfo
-	(*PurgeResponse)(nil),              // 102: snapws.v1.PurgeResponse
-	(*ListUsageResponse)(nil),          // 103: snapws.v1.ListUsageResponse
-	(*Quota)(nil),                      // 104: snapws.v1.Quota
-	(*ListQuotasResponse)(nil),         // 105: snapws.v1.ListQuotasResponse
-	(*Namespace)(nil),                  // 106: snapws.v1.Namespace
-	(*ListNamespacesResponse)(nil),     // 107: snapws.v1.ListNamespacesResponse
-	(*CollectResponse)(nil),            // 108: snapws.v1.CollectResponse
-	(*VerifyResponse)(nil),             // 109: snapws.v1.VerifyResponse
-	(*ClusterStatus)(nil),              // 110: snapws.v1.ClusterStatus
-	(*ListOpenMountsResponse)(nil),     // 111: snapws.v1.ListOpenMountsResponse
-	(*ListContendedPathsResponse)(nil), // 112: snapws.v1.ListContendedPathsResponse
+	(*CheckFieldsRequest)(nil),         // 49: snapws.v1.CheckFieldsRequest
+	(*CheckFieldsResponse)(nil),        // 50: snapws.v1.CheckFieldsResponse
+	(*GetProgressRequest)(nil),         // 51: snapws.v1.GetProgressRequest
+	(*Progress)(nil),                   // 52: snapws.v1.Progress
+	(*DiffRequest)(nil),                // 53: snapws.v1.DiffRequest
+	(*DiffResponse)(nil),               // 54: snapws.v1.DiffResponse
+	(*ForkRequest)(nil),                // 55: snapws.v1.ForkRequest
+	(*RestoreRequest)(nil),             // 56: snapws.v1.RestoreRequest
+	(*TagRequest)(nil),                 // 57: snapws.v1.TagRequest
+	(*ConfigureRequest)(nil),           // 58: snapws.v1.ConfigureRequest
+	(*ExportRequest)(nil),              // 59: snapws.v1.ExportRequest
+	(*ExportResponse)(nil),             // 60: snapws.v1.ExportResponse
+	(*ExecutorLocation)(nil),           // 61: snapws.v1.ExecutorLocation
+	(*LocateResponse)(nil),             // 62: snapws.v1.LocateResponse
+	(*GetClusterStatusRequest)(nil),    // 63: snapws.v1.GetClusterStatusRequest
+	(*CheckStopRequest)(nil),           // 64: snapws.v1.CheckStopRequest
+	(*CheckStopResponse)(nil),          // 65: snapws.v1.CheckStopResponse
+	nil,                                // 66: snapws.v1.MountRequest.LabelsEntry
+	nil,                                // 67: snapws.v1.MountInfo.LabelsEntry
+	nil,                                // 68: snapws.v1.MountInfo.TimingsEntry
+	nil,                                // 69: snapws.v1.CommitResponse.TimingsEntry
+	nil,                                // 70: snapws.v1.MountCheckpoint.LabelsEntry
+	(*PathChange)(nil),                 // 71: snapws.v1.PathChange
+	(MergeMode)(0),                     // 72: snapws.v1.MergeMode
+	(*CheckpointInfo)(nil),             // 73: snapws.v1.CheckpointInfo
+	(*Error)(nil),                      // 74: snapws.v1.Error
+	(*PathRules)(nil),                  // 75: snapws.v1.PathRules
+	(*ListCheckpointsRequest)(nil),     // 76: snapws.v1.ListCheckpointsRequest
+	(*ListWorkspacesRequest)(nil),      // 77: snapws.v1.ListWorkspacesRequest
+	(*ReadLogRequest)(nil),             // 78: snapws.v1.ReadLogRequest
+	(*WatchRequest)(nil),               // 79: snapws.v1.WatchRequest
+	(*ListFilesRequest)(nil),           // 80: snapws.v1.ListFilesRequest
+	(*ReadFileRequest)(nil),            // 81: snapws.v1.ReadFileRequest
+	(*UploadRequest)(nil),              // 82: snapws.v1.UploadRequest
+	(*PurgeRequest)(nil),               // 83: snapws.v1.PurgeRequest
+	(*ListUsageRequest)(nil),           // 84: snapws.v1.ListUsageRequest
+	(*UpdateRulesRequest)(nil),         // 85: snapws.v1.UpdateRulesRequest
+	(*UpdateLabelsRequest)(nil),        // 86: snapws.v1.UpdateLabelsRequest
+	(*UpdateConfigurationRequest)(nil), // 87: snapws.v1.UpdateConfigurationRequest
+	(*SetQuotaRequest)(nil),            // 88: snapws.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),          // 89: snapws.v1.ListQuotasRequest
+	(*CreateNamespaceRequest)(nil),     // 90: snapws.v1.CreateNamespaceRequest
+	(*ListNamespacesRequest)(nil),      // 91: snapws.v1.ListNamespacesRequest
+	(*CollectRequest)(nil),             // 92: snapws.v1.CollectRequest
+	(*VerifyRequest)(nil),              // 93: snapws.v1.VerifyRequest
+	(*ListOpenMountsRequest)(nil),      // 94: snapws.v1.ListOpenMountsRequest
+	(*ListContendedPathsRequest)(nil),  // 95: snapws.v1.ListContendedPathsRequest
+	(*ListCheckpointsResponse)(nil),    // 96: snapws.v1.ListCheckpointsResponse
+	(*ListWorkspacesResponse)(nil),     // 97: snapws.v1.ListWorkspacesResponse
+	(*ReadLogResponse)(nil),            // 98: snapws.v1.ReadLogResponse
+	(*GenerationChanges)(nil),          // 99: snapws.v1.GenerationChanges
+	(*ReadPatchResponse)(nil),          // 100: snapws.v1.ReadPatchResponse
+	(*ListFilesResponse)(nil),          // 101: snapws.v1.ListFilesResponse
+	(*ReadFileResponse)(nil),           // 102: snapws.v1.ReadFileResponse
+	(*WorkspaceInfo)(nil),              // 103: snapws.v1.WorkspaceInfo
+	(*PurgeResponse)(nil),              // 104: snapws.v1.PurgeResponse
+	(*ListUsageResponse)(nil),          // 105: snapws.v1.ListUsageResponse
+	(*Quota)(nil),                      // 106: snapws.v1.Quota
+	(*ListQuotasResponse)(nil),         // 107: snapws.v1.ListQuotasResponse
+	(*Namespace)(nil),                  // 108: snapws.v1.Namespace
+	(*ListNamespacesResponse)(nil),     // 109: snapws.v1.ListNamespacesResponse
+	(*CollectResponse)(nil),            // 110: snapws.v1.CollectResponse
+	(*VerifyResponse)(nil),             // 111: snapws.v1.VerifyResponse
+	(*ClusterStatus)(nil),              // 112: snapws.v1.ClusterStatus
+	(*ListOpenMountsResponse)(nil),     // 113: snapws.v1.ListOpenMountsResponse
+	(*ListContendedPathsResponse)(nil), // 114: snapws.v1.ListContendedPathsResponse
 }
 var file_executor_proto_depIdxs = []int32{
 	4,   // 0: snapws.v1.CreateResponse.skipped:type_name -> snapws.v1.SkippedPath
 	4,   // 1: snapws.v1.CompareSourceResponse.skipped:type_name -> snapws.v1.SkippedPath
 	9,   // 2: snapws.v1.MountRequest.owner:type_name -> snapws.v1.Owner
-	64,  // 3: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
+	66,  // 3: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
 	11,  // 4: snapws.v1.MountRequest.run_preconditions:type_name -> snapws.v1.RunPreconditions
 	12,  // 5: snapws.v1.MountRequest.run_overrides:type_name -> snapws.v1.PathOverrides
-	65,  // 6: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
-	66,  // 7: snapws.v1.MountInfo.timings:type_name -> snapws.v1.MountInfo.TimingsEntry
-	69,  // 8: snapws.v1.GetStatusResponse.changes:type_name -> snapws.v1.PathChange
+	67,  // 6: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
+	68,  // 7: snapws.v1.MountInfo.timings:type_name -> snapws.v1.MountInfo.TimingsEntry
+	71,  // 8: snapws.v1.GetStatusResponse.changes:type_name -> snapws.v1.PathChange
 	4,   // 9: snapws.v1.GetStatusResponse.skipped:type_name -> snapws.v1.SkippedPath
-	70,  // 10: snapws.v1.CommitRequest.merge:type_name -> snapws.v1.MergeMode
+	72,  // 10: snapws.v1.CommitRequest.merge:type_name -> snapws.v1.MergeMode
 	0,   // 11: snapws.v1.CommitRequest.replayed_changes:type_name -> snapws.v1.ReplayedChanges
 	4,   // 12: snapws.v1.CommitResponse.skipped:type_name -> snapws.v1.SkippedPath
-	67,  // 13: snapws.v1.CommitResponse.timings:type_name -> snapws.v1.CommitResponse.TimingsEntry
+	69,  // 13: snapws.v1.CommitResponse.timings:type_name -> snapws.v1.CommitResponse.TimingsEntry
 	17,  // 14: snapws.v1.MergeRequest.options:type_name -> snapws.v1.CommitRequest
-	70,  // 15: snapws.v1.RebaseRequest.merge:type_name -> snapws.v1.MergeMode
+	72,  // 15: snapws.v1.RebaseRequest.merge:type_name -> snapws.v1.MergeMode
 	1,   // 16: snapws.v1.RebaseRequest.deletions:type_name -> snapws.v1.Deletions
 	4,   // 17: snapws.v1.RebaseResponse.skipped:type_name -> snapws.v1.SkippedPath
 	31,  // 18: snapws.v1.UnmountResponse.unreported_commit:type_name -> snapws.v1.UnreportedCommit
-	71,  // 19: snapws.v1.CheckpointResponse.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	73,  // 19: snapws.v1.CheckpointResponse.checkpoint:type_name -> snapws.v1.CheckpointInfo
 	4,   // 20: snapws.v1.CheckpointResponse.skipped:type_name -> snapws.v1.SkippedPath
-	68,  // 21: snapws.v1.MountCheckpoint.labels:type_name -> snapws.v1.MountCheckpoint.LabelsEntry
-	71,  // 22: snapws.v1.MountCheckpoint.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	72,  // 23: snapws.v1.MountCheckpoint.error:type_name -> snapws.v1.Error
+	70,  // 21: snapws.v1.MountCheckpoint.labels:type_name -> snapws.v1.MountCheckpoint.LabelsEntry
+	73,  // 22: snapws.v1.MountCheckpoint.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	74,  // 23: snapws.v1.MountCheckpoint.error:type_name -> snapws.v1.Error
 	38,  // 24: snapws.v1.CheckpointMountsResponse.mounts:type_name -> snapws.v1.MountCheckpoint
 	13,  // 25: snapws.v1.ListMountsResponse.mounts:type_name -> snapws.v1.MountInfo
-	69,  // 26: snapws.v1.DiffResponse.changes:type_name -> snapws.v1.PathChange
-	73,  // 27: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
-	59,  // 28: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
+	71,  // 26: snapws.v1.DiffResponse.changes:type_name -> snapws.v1.PathChange
+	75,  // 27: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
+	61,  // 28: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
 	5,   // 29: snapws.v1.ExecutorService.Create:input_type -> snapws.v1.CreateRequest
 	7,   // 30: snapws.v1.ExecutorService.CompareSource:input_type -> snapws.v1.CompareSourceRequest
 	10,  // 31: snapws.v1.ExecutorService.Mount:input_type -> snapws.v1.MountRequest
@@ -4747,110 +4843,112 @@ var file_executor_proto_depIdxs = []int32{
 	34,  // 44: snapws.v1.ExecutorService.Renew:input_type -> snapws.v1.RenewRequest
 	35,  // 45: snapws.v1.ExecutorService.Checkpoint:input_type -> snapws.v1.CheckpointRequest
 	37,  // 46: snapws.v1.ExecutorService.CheckpointMounts:input_type -> snapws.v1.CheckpointMountsRequest
-	74,  // 47: snapws.v1.ExecutorService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
+	76,  // 47: snapws.v1.ExecutorService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
 	40,  // 48: snapws.v1.ExecutorService.DeleteCheckpoint:input_type -> snapws.v1.DeleteCheckpointRequest
 	41,  // 49: snapws.v1.ExecutorService.ListMounts:input_type -> snapws.v1.ListMountsRequest
 	43,  // 50: snapws.v1.ExecutorService.ListProtectedPaths:input_type -> snapws.v1.ListProtectedPathsRequest
 	45,  // 51: snapws.v1.ExecutorService.SetDraining:input_type -> snapws.v1.SetDrainingRequest
 	47,  // 52: snapws.v1.ExecutorService.HoldReservation:input_type -> snapws.v1.HoldReservationRequest
-	49,  // 53: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
-	75,  // 54: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
-	76,  // 55: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
-	51,  // 56: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
-	77,  // 57: snapws.v1.ExecutorService.Watch:input_type -> snapws.v1.WatchRequest
-	51,  // 58: snapws.v1.ExecutorService.ReadPatch:input_type -> snapws.v1.DiffRequest
-	78,  // 59: snapws.v1.ExecutorService.ListFiles:input_type -> snapws.v1.ListFilesRequest
-	79,  // 60: snapws.v1.ExecutorService.ReadFile:input_type -> snapws.v1.ReadFileRequest
-	80,  // 61: snapws.v1.ExecutorService.CommitFiles:input_type -> snapws.v1.UploadRequest
-	80,  // 62: snapws.v1.ExecutorService.Put:input_type -> snapws.v1.UploadRequest
-	19,  // 63: snapws.v1.ExecutorService.Merge:input_type -> snapws.v1.MergeRequest
-	80,  // 64: snapws.v1.ExecutorService.CreateFromTar:input_type -> snapws.v1.UploadRequest
-	53,  // 65: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
-	54,  // 66: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
-	55,  // 67: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
-	2,   // 68: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
-	27,  // 69: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.UndeleteRequest
-	81,  // 70: snapws.v1.ExecutorService.Purge:input_type -> snapws.v1.PurgeRequest
-	82,  // 71: snapws.v1.ExecutorService.ListUsage:input_type -> snapws.v1.ListUsageRequest
-	56,  // 72: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
-	83,  // 73: snapws.v1.ExecutorService.UpdateRules:input_type -> snapws.v1.UpdateRulesRequest
-	84,  // 74: snapws.v1.ExecutorService.UpdateLabels:input_type -> snapws.v1.UpdateLabelsRequest
-	85,  // 75: snapws.v1.ExecutorService.UpdateConfiguration:input_type -> snapws.v1.UpdateConfigurationRequest
-	86,  // 76: snapws.v1.ExecutorService.SetQuota:input_type -> snapws.v1.SetQuotaRequest
-	87,  // 77: snapws.v1.ExecutorService.ListQuotas:input_type -> snapws.v1.ListQuotasRequest
-	88,  // 78: snapws.v1.ExecutorService.CreateNamespace:input_type -> snapws.v1.CreateNamespaceRequest
-	89,  // 79: snapws.v1.ExecutorService.ListNamespaces:input_type -> snapws.v1.ListNamespacesRequest
-	57,  // 80: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
-	2,   // 81: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
-	2,   // 82: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
-	90,  // 83: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
-	91,  // 84: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
-	61,  // 85: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
-	62,  // 86: snapws.v1.ExecutorService.CheckStop:input_type -> snapws.v1.CheckStopRequest
-	92,  // 87: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	93,  // 88: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
-	6,   // 89: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
-	8,   // 90: snapws.v1.ExecutorService.CompareSource:output_type -> snapws.v1.CompareSourceResponse
-	13,  // 91: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
-	16,  // 92: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
-	20,  // 93: snapws.v1.ExecutorService.BeginCommit:output_type -> snapws.v1.BeginCommitResponse
-	18,  // 94: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
-	18,  // 95: snapws.v1.ExecutorService.CommitPaths:output_type -> snapws.v1.CommitResponse
-	24,  // 96: snapws.v1.ExecutorService.AcknowledgeCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
-	22,  // 97: snapws.v1.ExecutorService.AbortCommit:output_type -> snapws.v1.AbortCommitResponse
-	24,  // 98: snapws.v1.ExecutorService.CancelCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
-	26,  // 99: snapws.v1.ExecutorService.LookupCommit:output_type -> snapws.v1.LookupCommitResponse
-	3,   // 100: snapws.v1.ExecutorService.Check:output_type -> snapws.v1.GenerationResponse
-	29,  // 101: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
-	32,  // 102: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
-	32,  // 103: snapws.v1.ExecutorService.CancelMount:output_type -> snapws.v1.UnmountResponse
-	13,  // 104: snapws.v1.ExecutorService.Renew:output_type -> snapws.v1.MountInfo
-	36,  // 105: snapws.v1.ExecutorService.Checkpoint:output_type -> snapws.v1.CheckpointResponse
-	39,  // 106: snapws.v1.ExecutorService.CheckpointMounts:output_type -> snapws.v1.CheckpointMountsResponse
-	94,  // 107: snapws.v1.ExecutorService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
-	71,  // 108: snapws.v1.ExecutorService.DeleteCheckpoint:output_type -> snapws.v1.CheckpointInfo
-	42,  // 109: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
-	44,  // 110: snapws.v1.ExecutorService.ListProtectedPaths:output_type -> snapws.v1.ListProtectedPathsResponse
-	46,  // 111: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
-	48,  // 112: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
-	50,  // 113: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
-	95,  // 114: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	96,  // 115: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	52,  // 116: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
-	97,  // 117: snapws.v1.ExecutorService.Watch:output_type -> snapws.v1.GenerationChanges
-	98,  // 118: snapws.v1.ExecutorService.ReadPatch:output_type -> snapws.v1.ReadPatchResponse
-	99,  // 119: snapws.v1.ExecutorService.ListFiles:output_type -> snapws.v1.ListFilesResponse
-	100, // 120: snapws.v1.ExecutorService.ReadFile:output_type -> snapws.v1.ReadFileResponse
-	18,  // 121: snapws.v1.ExecutorService.CommitFiles:output_type -> snapws.v1.CommitResponse
-	18,  // 122: snapws.v1.ExecutorService.Put:output_type -> snapws.v1.CommitResponse
-	18,  // 123: snapws.v1.ExecutorService.Merge:output_type -> snapws.v1.CommitResponse
-	6,   // 124: snapws.v1.ExecutorService.CreateFromTar:output_type -> snapws.v1.CreateResponse
-	6,   // 125: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
-	3,   // 126: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
-	3,   // 127: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
-	101, // 128: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
-	101, // 129: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
-	102, // 130: snapws.v1.ExecutorService.Purge:output_type -> snapws.v1.PurgeResponse
-	103, // 131: snapws.v1.ExecutorService.ListUsage:output_type -> snapws.v1.ListUsageResponse
-	73,  // 132: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
-	73,  // 133: snapws.v1.ExecutorService.UpdateRules:output_type -> snapws.v1.PathRules
-	73,  // 134: snapws.v1.ExecutorService.UpdateLabels:output_type -> snapws.v1.PathRules
-	73,  // 135: snapws.v1.ExecutorService.UpdateConfiguration:output_type -> snapws.v1.PathRules
-	104, // 136: snapws.v1.ExecutorService.SetQuota:output_type -> snapws.v1.Quota
-	105, // 137: snapws.v1.ExecutorService.ListQuotas:output_type -> snapws.v1.ListQuotasResponse
-	106, // 138: snapws.v1.ExecutorService.CreateNamespace:output_type -> snapws.v1.Namespace
-	107, // 139: snapws.v1.ExecutorService.ListNamespaces:output_type -> snapws.v1.ListNamespacesResponse
-	58,  // 140: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
-	3,   // 141: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
-	60,  // 142: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
-	108, // 143: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
-	109, // 144: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
-	110, // 145: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
-	63,  // 146: snapws.v1.ExecutorService.CheckStop:output_type -> snapws.v1.CheckStopResponse
-	111, // 147: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	112, // 148: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
-	89,  // [89:149] is the sub-list for method output_type
-	29,  // [29:89] is the sub-list for method input_type
+	51,  // 53: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
+	49,  // 54: snapws.v1.ExecutorService.CheckFields:input_type -> snapws.v1.CheckFieldsRequest
+	77,  // 55: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
+	78,  // 56: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
+	53,  // 57: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
+	79,  // 58: snapws.v1.ExecutorService.Watch:input_type -> snapws.v1.WatchRequest
+	53,  // 59: snapws.v1.ExecutorService.ReadPatch:input_type -> snapws.v1.DiffRequest
+	80,  // 60: snapws.v1.ExecutorService.ListFiles:input_type -> snapws.v1.ListFilesRequest
+	81,  // 61: snapws.v1.ExecutorService.ReadFile:input_type -> snapws.v1.ReadFileRequest
+	82,  // 62: snapws.v1.ExecutorService.CommitFiles:input_type -> snapws.v1.UploadRequest
+	82,  // 63: snapws.v1.ExecutorService.Put:input_type -> snapws.v1.UploadRequest
+	19,  // 64: snapws.v1.ExecutorService.Merge:input_type -> snapws.v1.MergeRequest
+	82,  // 65: snapws.v1.ExecutorService.CreateFromTar:input_type -> snapws.v1.UploadRequest
+	55,  // 66: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
+	56,  // 67: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
+	57,  // 68: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
+	2,   // 69: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
+	27,  // 70: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.UndeleteRequest
+	83,  // 71: snapws.v1.ExecutorService.Purge:input_type -> snapws.v1.PurgeRequest
+	84,  // 72: snapws.v1.ExecutorService.ListUsage:input_type -> snapws.v1.ListUsageRequest
+	58,  // 73: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
+	85,  // 74: snapws.v1.ExecutorService.UpdateRules:input_type -> snapws.v1.UpdateRulesRequest
+	86,  // 75: snapws.v1.ExecutorService.UpdateLabels:input_type -> snapws.v1.UpdateLabelsRequest
+	87,  // 76: snapws.v1.ExecutorService.UpdateConfiguration:input_type -> snapws.v1.UpdateConfigurationRequest
+	88,  // 77: snapws.v1.ExecutorService.SetQuota:input_type -> snapws.v1.SetQuotaRequest
+	89,  // 78: snapws.v1.ExecutorService.ListQuotas:input_type -> snapws.v1.ListQuotasRequest
+	90,  // 79: snapws.v1.ExecutorService.CreateNamespace:input_type -> snapws.v1.CreateNamespaceRequest
+	91,  // 80: snapws.v1.ExecutorService.ListNamespaces:input_type -> snapws.v1.ListNamespacesRequest
+	59,  // 81: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
+	2,   // 82: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
+	2,   // 83: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
+	92,  // 84: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
+	93,  // 85: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
+	63,  // 86: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
+	64,  // 87: snapws.v1.ExecutorService.CheckStop:input_type -> snapws.v1.CheckStopRequest
+	94,  // 88: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	95,  // 89: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
+	6,   // 90: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
+	8,   // 91: snapws.v1.ExecutorService.CompareSource:output_type -> snapws.v1.CompareSourceResponse
+	13,  // 92: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
+	16,  // 93: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
+	20,  // 94: snapws.v1.ExecutorService.BeginCommit:output_type -> snapws.v1.BeginCommitResponse
+	18,  // 95: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
+	18,  // 96: snapws.v1.ExecutorService.CommitPaths:output_type -> snapws.v1.CommitResponse
+	24,  // 97: snapws.v1.ExecutorService.AcknowledgeCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
+	22,  // 98: snapws.v1.ExecutorService.AbortCommit:output_type -> snapws.v1.AbortCommitResponse
+	24,  // 99: snapws.v1.ExecutorService.CancelCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
+	26,  // 100: snapws.v1.ExecutorService.LookupCommit:output_type -> snapws.v1.LookupCommitResponse
+	3,   // 101: snapws.v1.ExecutorService.Check:output_type -> snapws.v1.GenerationResponse
+	29,  // 102: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
+	32,  // 103: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
+	32,  // 104: snapws.v1.ExecutorService.CancelMount:output_type -> snapws.v1.UnmountResponse
+	13,  // 105: snapws.v1.ExecutorService.Renew:output_type -> snapws.v1.MountInfo
+	36,  // 106: snapws.v1.ExecutorService.Checkpoint:output_type -> snapws.v1.CheckpointResponse
+	39,  // 107: snapws.v1.ExecutorService.CheckpointMounts:output_type -> snapws.v1.CheckpointMountsResponse
+	96,  // 108: snapws.v1.ExecutorService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
+	73,  // 109: snapws.v1.ExecutorService.DeleteCheckpoint:output_type -> snapws.v1.CheckpointInfo
+	42,  // 110: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
+	44,  // 111: snapws.v1.ExecutorService.ListProtectedPaths:output_type -> snapws.v1.ListProtectedPathsResponse
+	46,  // 112: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
+	48,  // 113: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
+	52,  // 114: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
+	50,  // 115: snapws.v1.ExecutorService.CheckFields:output_type -> snapws.v1.CheckFieldsResponse
+	97,  // 116: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	98,  // 117: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	54,  // 118: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
+	99,  // 119: snapws.v1.ExecutorService.Watch:output_type -> snapws.v1.GenerationChanges
+	100, // 120: snapws.v1.ExecutorService.ReadPatch:output_type -> snapws.v1.ReadPatchResponse
+	101, // 121: snapws.v1.ExecutorService.ListFiles:output_type -> snapws.v1.ListFilesResponse
+	102, // 122: snapws.v1.ExecutorService.ReadFile:output_type -> snapws.v1.ReadFileResponse
+	18,  // 123: snapws.v1.ExecutorService.CommitFiles:output_type -> snapws.v1.CommitResponse
+	18,  // 124: snapws.v1.ExecutorService.Put:output_type -> snapws.v1.CommitResponse
+	18,  // 125: snapws.v1.ExecutorService.Merge:output_type -> snapws.v1.CommitResponse
+	6,   // 126: snapws.v1.ExecutorService.CreateFromTar:output_type -> snapws.v1.CreateResponse
+	6,   // 127: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
+	3,   // 128: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
+	3,   // 129: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
+	103, // 130: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
+	103, // 131: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
+	104, // 132: snapws.v1.ExecutorService.Purge:output_type -> snapws.v1.PurgeResponse
+	105, // 133: snapws.v1.ExecutorService.ListUsage:output_type -> snapws.v1.ListUsageResponse
+	75,  // 134: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
+	75,  // 135: snapws.v1.ExecutorService.UpdateRules:output_type -> snapws.v1.PathRules
+	75,  // 136: snapws.v1.ExecutorService.UpdateLabels:output_type -> snapws.v1.PathRules
+	75,  // 137: snapws.v1.ExecutorService.UpdateConfiguration:output_type -> snapws.v1.PathRules
+	106, // 138: snapws.v1.ExecutorService.SetQuota:output_type -> snapws.v1.Quota
+	107, // 139: snapws.v1.ExecutorService.ListQuotas:output_type -> snapws.v1.ListQuotasResponse
+	108, // 140: snapws.v1.ExecutorService.CreateNamespace:output_type -> snapws.v1.Namespace
+	109, // 141: snapws.v1.ExecutorService.ListNamespaces:output_type -> snapws.v1.ListNamespacesResponse
+	60,  // 142: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
+	3,   // 143: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
+	62,  // 144: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
+	110, // 145: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
+	111, // 146: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
+	112, // 147: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
+	65,  // 148: snapws.v1.ExecutorService.CheckStop:output_type -> snapws.v1.CheckStopResponse
+	113, // 149: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	114, // 150: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
+	90,  // [90:151] is the sub-list for method output_type
+	29,  // [29:90] is the sub-list for method input_type
 	29,  // [29:29] is the sub-list for extension type_name
 	29,  // [29:29] is the sub-list for extension extendee
 	0,   // [0:29] is the sub-list for field type_name
@@ -4873,14 +4971,14 @@ func file_executor_proto_init() {
 	file_usage_proto_init()
 	file_watch_proto_init()
 	file_executor_proto_msgTypes[32].OneofWrappers = []any{}
-	file_executor_proto_msgTypes[54].OneofWrappers = []any{}
+	file_executor_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_executor_proto_rawDesc), len(file_executor_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   67,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -66,7 +66,7 @@ func startMockServer(t *testing.T, usesTLS bool) *mockServer {
 func (m *mockServer) selectHandler(request *http.Request, service http.Handler) http.Handler {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if method := path.Base(request.URL.Path); method != "GetProgress" { // A client may probe a slow server with it.
+	if method := path.Base(request.URL.Path); method != "GetProgress" && method != "CheckFields" { // A client may probe a server with these.
 		m.methods, m.header = append(m.methods, method), request.Header.Clone()
 		for _, key := range []string{method, ""} {
 			if fault := m.faults[key]; fault != nil {
@@ -88,6 +88,10 @@ func (m *mockServer) getRequests() (string, http.Header) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return strings.Join(m.methods, " "), m.header
+}
+
+func (*mockServer) CheckFields(context.Context, *pb.CheckFieldsRequest) (*pb.CheckFieldsResponse, error) {
+	return &pb.CheckFieldsResponse{}, nil
 }
 
 func (*mockServer) Create(_ context.Context, request *pb.CreateRequest) (*pb.CreateResponse, error) {

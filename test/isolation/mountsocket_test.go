@@ -61,7 +61,7 @@ func TestMountSocket(t *testing.T) {
 		requests := map[string]string{"DeleteCheckpoint": fmt.Sprintf(`{"checkpoint": %q}`, checkpoint.ID)}
 		methods := pb.File_executor_proto.Services().ByName("ExecutorService").Methods()
 		for index := range methods.Len() {
-			servedMethods := []string{"GetStatus", "Commit", "Rebase", "ReadLog", "Diff", "Watch", "ReadPatch", "ListFiles", "ReadFile"}
+			servedMethods := []string{"GetStatus", "Commit", "Rebase", "ReadLog", "Diff", "Watch", "ReadPatch", "ListFiles", "ReadFile", "CheckFields"}
 			if name := string(methods.Get(index).Name()); !slices.Contains(servedMethods, name) {
 				status, reply := postRequest(t, filepath.Join(f.directory, "sockets/own"), name, "application/json", cmp.Or(requests[name], "{}"))
 				assert.Equal(t, http.StatusForbidden, status, "%s: %s", name, reply)

@@ -72,7 +72,11 @@ func (f *fixture) checkRestore(location, name string, workspaces []string, expec
 
 func TestBackupOfTheReleaseRestoresAfterARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	f := startRelease(t)
+	runOnEachRelease(t, testBackupOfTheRelease)
+}
+
+func testBackupOfTheRelease(t *testing.T, commit string) {
+	f := startRelease(t, commit)
 	location, workspaces := f.NewPath(), []string{"base", f.mounts[0].workspace}
 	releaseHistory := f.scanHistory(f.Cluster, workspaces)
 	releaseBackup := f.createBackup(f.releaseBinary, location)

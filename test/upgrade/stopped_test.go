@@ -12,12 +12,13 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/dev/bench/tree"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
 func TestStoppedDataOfEachReleaseOpens(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"c0bf5ff", version1Commit, version2Commit} {
+	for _, commit := range []string{"c0bf5ff", version1Commit, version2Commit, releaseCommit, format.PreviousRelease} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			f := &fixture{Cluster: testcluster.Init(t, testcluster.Config{Binary: testcluster.BuildCommit(t, commit), ExecutorCount: 2}), t: t}

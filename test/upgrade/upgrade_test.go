@@ -1,6 +1,6 @@
 //go:build integration
 
-// Package upgrade runs the last release together with this checkout.
+// Package upgrade runs earlier releases together with this checkout.
 package upgrade
 
 import (
@@ -22,11 +22,23 @@ import (
 )
 
 const (
-	// releaseCommit is the last release, with format version 3.
-	releaseCommit = "53cc2b5"
+	// releaseCommit has format version 3.
+	releaseCommit = format.IntermediateRelease
 	// version1Commit has format version 1.
 	version1Commit = "1e12859"
 )
+
+// releaseVersions has the format version of each release that runs beside this checkout.
+var releaseVersions = map[string]format.StateVersion{releaseCommit: format.StateVersion3, format.PreviousRelease: format.StateVersion4}
+
+func runOnEachRelease(t *testing.T, test func(t *testing.T, commit string)) {
+	for commit := range releaseVersions {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, commit)
+		})
+	}
+}
 
 func TestMain(m *testing.M) { testcluster.RunInMountNamespace(m) }
 
@@ -64,9 +76,9 @@ func (f *fixture) runRelease(executor *node, expectedCode int, arguments ...stri
 	require.Equal(f.t, expectedCode, exitCode, "snapws %q", arguments)
 }
 
-func startRelease(t *testing.T) *fixture {
+func startRelease(t *testing.T, commit string) *fixture {
 	cluster := testcluster.Init(t, testcluster.Config{
-		Binary: testcluster.BuildCommit(t, releaseCommit), ExecutorCount: 3, StorageFlags: []string{"--seal-age=1s"},
+		Binary: testcluster.BuildCommit(t, commit), ExecutorCount: 3, StorageFlags: []string{"--seal-age=1s"},
 	})
 	f := &fixture{Cluster: cluster, t: t, releaseBinary: cluster.Binary, currentBinary: filepath.Join(cluster.Directory, "snapws-current")}
 	testcluster.RunTool(t, "install", "-m", "755", testcluster.GetBinary(t), f.currentBinary)
@@ -167,7 +179,11 @@ func readLog(t *testing.T, n *node) string {
 
 func TestRollingUpgradeFromTheRelease(t *testing.T) {
 	t.Parallel()
-	f := startRelease(t)
+	runOnEachRelease(t, testRollingUpgrade)
+}
+
+func testRollingUpgrade(t *testing.T, commit string) {
+	f := startRelease(t, commit)
 	for index := range f.mounts {
 		if m := &f.mounts[index]; !m.isReadOnly && index%4 != 0 { // Two writable mounts stay without one.
 			m.checkpoint = f.createCheckpoint(m.executor, m.path)
@@ -189,14 +205,14 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 	upgradeNode(f.Executors[0])
 	for _, n := range f.Storage {
 		f.exerciseExecutors()
-		require.Equal(t, format.StateVersion3, f.readFormatVersion(), "the gate opened before %s was upgraded", n.Name)
+		require.Equal(t, releaseVersions[commit], f.readFormatVersion(), "the gate opened before %s was upgraded", n.Name)
 		upgradeNode(n)
 	}
 	f.waitForNewestFormatVersion()
 	f.exerciseExecutors()
 	l.waitForRuns()
 	upgradeNode(f.Executors[1])
-	f.addCell(func() { upgradeNode(f.Executors[2]) })
+	f.addCell(commit, func() { upgradeNode(f.Executors[2]) })
 	l.checkResult()
 
 	f.resolvePendingCommits(pending)
@@ -224,8 +240,12 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 
 func TestDowngradedNodeIsRefused(t *testing.T) {
 	t.Parallel()
+	runOnEachRelease(t, testDowngradedNode)
+}
+
+func testDowngradedNode(t *testing.T, commit string) {
 	cluster := testcluster.Start(t, testcluster.Config{ExecutorCount: 1})
-	f := &fixture{Cluster: cluster, t: t, releaseBinary: testcluster.BuildCommit(t, releaseCommit), currentBinary: cluster.Binary}
+	f := &fixture{Cluster: cluster, t: t, releaseBinary: testcluster.BuildCommit(t, commit), currentBinary: cluster.Binary}
 	downgraded := f.Storage[0]
 	f.waitForEqualStates()
 	runReleaseNode := func() string {

@@ -8,6 +8,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/executor/fetch"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/progress"
@@ -37,7 +38,7 @@ func (s *Service) OpenPin(ctx context.Context, open *pb.OpenMount) (*Pin, error)
 	}
 	for {
 		mountID := id.NewMount(open.GetPublicMountId())
-		open.MountId, open.KnowsTrackedReads = mountID.Bytes(), true
+		open.MountId, open.KnowsTrackedReads, open.SupportedVersion = mountID.Bytes(), true, format.NewestStateVersion
 		proposal.Command = s.storage.NewCommand()
 		proposal.Command.Operation = &pb.Command_OpenMount{OpenMount: open}
 		s.session.Hold(mountID)

@@ -15,8 +15,10 @@ import (
 	"github.com/quillfern/snapws/internal/executor/commitfsm"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/upload"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/protoschema"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -38,6 +40,8 @@ type CheckpointOptions struct {
 	IsLimitedByQuota bool
 	// IsProposal is as in pb.CheckpointInfo.
 	IsProposal bool
+
+	requiredVersion format.StateVersion
 }
 
 // HasUnsavedWork reports whether capture has a change that status lists, or the next commit must report an earlier one's result.
@@ -61,6 +65,7 @@ func (l *CommitState) Checkpoint(ctx context.Context, capture *snapshot.Capture,
 	}
 	description.HasReadFailed, description.Fence, description.IsProposal = options.HasReadFailed, options.Fence, options.IsProposal
 	description.ExemptFiles = capture.CountExemptFiles(l.base.Tree(), l.record.GetExemptFiles())
+	options.requiredVersion = protoschema.GetRequiredVersion(description)
 	encoded, err := proto.Marshal(description)
 	if err != nil {
 		return nil, apierror.New(apierror.LimitExceeded, "encode the checkpoint of %q: %w", l.record.GetDirectory(), err)
@@ -122,7 +127,7 @@ func (l *CommitState) submitCheckpoint(
 	return l.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_CreateCheckpoint{CreateCheckpoint: &pb.CreateCheckpoint{
 		CheckpointId: u.WorkspaceID.Bytes(), Payload: payload, MountId: l.mountID.Bytes(), WorkspaceId: l.workspaceID.Bytes(),
 		LastGeneration: l.state.GetLastGeneration(), TtlNs: int64(options.TTL), PublicMountId: l.record.GetPublicId(),
-		ChangeSetCount:    l.GetCopyGroups().GetCreatedCount(),
+		ChangeSetCount: l.GetCopyGroups().GetCreatedCount(), RequiredVersion: options.requiredVersion,
 		RebasedGeneration: l.GetRebased().GetGeneration(), IsLimitedByQuota: options.IsLimitedByQuota, IsProposal: options.IsProposal,
 	}}})
 }

@@ -46,6 +46,9 @@ func (t *transaction) createCheckpoint(r request, create *pb.CreateCheckpoint) (
 		},
 	}
 	holder.Checkpoint.Info.IsProposal = create.IsProposal && t.isActive(format.StateVersion4)
+	if t.isActive(format.StateVersion5) {
+		holder.Checkpoint.RequiredVersion = create.RequiredVersion
+	}
 	if create.RebasedGeneration > mount.Generation && t.getGeneration(t.getWorkspace(mount.WorkspaceId), create.RebasedGeneration) != nil {
 		holder.Checkpoint.RebasedGeneration = create.RebasedGeneration
 	}
@@ -137,7 +140,19 @@ func (t *transaction) findResumedCheckpoint(workspace *pb.WorkspaceRecord, open 
 		return nil, apierror.New(apierror.NotFound, "workspace %q has no checkpoint %x: that is one of another workspace, named %q",
 			workspace.Name, holder.Id, t.describeCheckpoint(holder.Checkpoint).Workspace)
 	}
+	if required := holder.Checkpoint.RequiredVersion; getSupportedVersion(open) < required {
+		return nil, apierror.New(apierror.InvalidArgument, "checkpoint %x has conditions of format version %d, which this executor would ignore: upgrade it",
+			holder.Id, required)
+	}
 	return holder.Checkpoint, nil
+}
+
+// getSupportedVersion returns the newest format version of the executor that sent open.
+func getSupportedVersion(open *pb.OpenMount) format.StateVersion {
+	if open.KnowsTrackedReads {
+		return max(open.SupportedVersion, format.StateVersion4)
+	}
+	return format.StateVersion3
 }
 
 // findCheckpointBefore returns the ID of a checkpoint that pins a generation of the workspace below generation, or nil.

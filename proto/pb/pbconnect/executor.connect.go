@@ -101,6 +101,9 @@ const (
 	// ExecutorServiceGetProgressProcedure is the fully-qualified name of the ExecutorService's
 	// GetProgress RPC.
 	ExecutorServiceGetProgressProcedure = "/snapws.v1.ExecutorService/GetProgress"
+	// ExecutorServiceCheckFieldsProcedure is the fully-qualified name of the ExecutorService's
+	// CheckFields RPC.
+	ExecutorServiceCheckFieldsProcedure = "/snapws.v1.ExecutorService/CheckFields"
 	// ExecutorServiceListWorkspacesProcedure is the fully-qualified name of the ExecutorService's
 	// ListWorkspaces RPC.
 	ExecutorServiceListWorkspacesProcedure = "/snapws.v1.ExecutorService/ListWorkspaces"
@@ -240,6 +243,8 @@ type ExecutorServiceClient interface {
 	HoldReservation(context.Context, *pb.HoldReservationRequest) (*connect.ServerStreamForClient[pb.HoldReservationResponse], error)
 	// Reports on the running call that carries this ID in its Snapws-Request-Id header.
 	GetProgress(context.Context, *pb.GetProgressRequest) (*pb.Progress, error)
+	// A server ignores a field of a binary request that it does not know, so a client asks before it relies on a new one.
+	CheckFields(context.Context, *pb.CheckFieldsRequest) (*pb.CheckFieldsResponse, error)
 	ListWorkspaces(context.Context, *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error)
 	ReadLog(context.Context, *pb.ReadLogRequest) (*pb.ReadLogResponse, error)
 	Diff(context.Context, *pb.DiffRequest) (*pb.DiffResponse, error)
@@ -445,6 +450,12 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+ExecutorServiceGetProgressProcedure,
 			connect.WithSchema(executorServiceMethods.ByName("GetProgress")),
+			connect.WithClientOptions(opts...),
+		),
+		checkFields: connect.NewClient[pb.CheckFieldsRequest, pb.CheckFieldsResponse](
+			httpClient,
+			baseURL+ExecutorServiceCheckFieldsProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("CheckFields")),
 			connect.WithClientOptions(opts...),
 		),
 		listWorkspaces: connect.NewClient[pb.ListWorkspacesRequest, pb.ListWorkspacesResponse](
@@ -687,6 +698,7 @@ type executorServiceClient struct {
 	setDraining         *connect.Client[pb.SetDrainingRequest, pb.SetDrainingResponse]
 	holdReservation     *connect.Client[pb.HoldReservationRequest, pb.HoldReservationResponse]
 	getProgress         *connect.Client[pb.GetProgressRequest, pb.Progress]
+	checkFields         *connect.Client[pb.CheckFieldsRequest, pb.CheckFieldsResponse]
 	listWorkspaces      *connect.Client[pb.ListWorkspacesRequest, pb.ListWorkspacesResponse]
 	readLog             *connect.Client[pb.ReadLogRequest, pb.ReadLogResponse]
 	diff                *connect.Client[pb.DiffRequest, pb.DiffResponse]
@@ -939,6 +951,15 @@ func (c *executorServiceClient) HoldReservation(ctx context.Context, req *pb.Hol
 // GetProgress calls snapws.v1.ExecutorService.GetProgress.
 func (c *executorServiceClient) GetProgress(ctx context.Context, req *pb.GetProgressRequest) (*pb.Progress, error) {
 	response, err := c.getProgress.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CheckFields calls snapws.v1.ExecutorService.CheckFields.
+func (c *executorServiceClient) CheckFields(ctx context.Context, req *pb.CheckFieldsRequest) (*pb.CheckFieldsResponse, error) {
+	response, err := c.checkFields.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1274,6 +1295,8 @@ type ExecutorServiceHandler interface {
 	HoldReservation(context.Context, *pb.HoldReservationRequest, *connect.ServerStream[pb.HoldReservationResponse]) error
 	// Reports on the running call that carries this ID in its Snapws-Request-Id header.
 	GetProgress(context.Context, *pb.GetProgressRequest) (*pb.Progress, error)
+	// A server ignores a field of a binary request that it does not know, so a client asks before it relies on a new one.
+	CheckFields(context.Context, *pb.CheckFieldsRequest) (*pb.CheckFieldsResponse, error)
 	ListWorkspaces(context.Context, *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error)
 	ReadLog(context.Context, *pb.ReadLogRequest) (*pb.ReadLogResponse, error)
 	Diff(context.Context, *pb.DiffRequest) (*pb.DiffResponse, error)
@@ -1475,6 +1498,12 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		ExecutorServiceGetProgressProcedure,
 		svc.GetProgress,
 		connect.WithSchema(executorServiceMethods.ByName("GetProgress")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceCheckFieldsHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceCheckFieldsProcedure,
+		svc.CheckFields,
+		connect.WithSchema(executorServiceMethods.ByName("CheckFields")),
 		connect.WithHandlerOptions(opts...),
 	)
 	executorServiceListWorkspacesHandler := connect.NewUnaryHandlerSimple(
@@ -1739,6 +1768,8 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 			executorServiceHoldReservationHandler.ServeHTTP(w, r)
 		case ExecutorServiceGetProgressProcedure:
 			executorServiceGetProgressHandler.ServeHTTP(w, r)
+		case ExecutorServiceCheckFieldsProcedure:
+			executorServiceCheckFieldsHandler.ServeHTTP(w, r)
 		case ExecutorServiceListWorkspacesProcedure:
 			executorServiceListWorkspacesHandler.ServeHTTP(w, r)
 		case ExecutorServiceReadLogProcedure:
@@ -1916,6 +1947,10 @@ func (UnimplementedExecutorServiceHandler) HoldReservation(context.Context, *pb.
 
 func (UnimplementedExecutorServiceHandler) GetProgress(context.Context, *pb.GetProgressRequest) (*pb.Progress, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.GetProgress is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) CheckFields(context.Context, *pb.CheckFieldsRequest) (*pb.CheckFieldsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.CheckFields is not implemented"))
 }
 
 func (UnimplementedExecutorServiceHandler) ListWorkspaces(context.Context, *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error) {

@@ -1,0 +1,30 @@
+# Fields that the other side does not know
+
+## Problem
+
+A protobuf decoder drops an unknown field, so an executor of an earlier release ignores a new option and exits 0.
+It happened in three releases in a row: [`undelete --id`](bugs/old-executor-ignores-new-options.md), then `--save`, then the preconditions of a checkpoint.
+Each fix was a probe for one option, and the next option had none. Release 6d97976 added 177 fields to the requests and the checkpoint, and the Go client checked three.
+
+## Options
+
+| option | result |
+| --- | --- |
+| A probe for each option | What failed. Two of the probes also ran after the call, so the workspace or checkpoint already existed. |
+| Send JSON, which every release decodes strictly, as the Python client does | Atomic, and needs no table. But Connect then answers in JSON too, uploads become base64, and each hint needs a second attempt. Not built. |
+| Let the server refuse unknown fields | Does nothing for the releases that exist, and the server cannot tell a hint. |
+| Annotate each field with its version | A forgotten annotation is ignored silently, which is the same mistake. |
+| **Compare with the reader's schema** | Chosen. A field is refused until someone lists it as a hint, so forgetting is safe. |
+
+## Design
+
+`internal/protoschema` has the field names of the two releases that cannot report theirs. A test compares them with those releases' descriptors.
+
+- The Go client looks for set fields that the oldest release lacks. Only then does it call `CheckFields`, once for each field and client.
+  A server without that call is one of the two releases, and an empty `BeginCommit` tells which.
+- A checkpoint stores the version of the oldest release that knows all of its description. Storage refuses an older executor, since that cannot refuse by itself.
+
+## Limits
+
+- A client whose calls reach gateways of two releases can get its answer from the newer one.
+- The next release must add this one's fields to `releases/`, with a new format version if its checkpoints have a new field.
