@@ -27,7 +27,8 @@ var (
 )
 
 func (s *service) newCallTable() *calltable.Table {
-	return calltable.New(calltable.Config{Role: "executor", CallSeconds: callSeconds, RunningCalls: runningCalls, ExplainFailure: s.ExplainFailure})
+	explainFailure := func(err error) error { return s.ExplainFailure(classifyDescriptorError(err)) }
+	return calltable.New(calltable.Config{Role: "executor", CallSeconds: callSeconds, RunningCalls: runningCalls, ExplainFailure: explainFailure})
 }
 
 func (s *service) GetProgress(ctx context.Context, request *pb.GetProgressRequest) (*pb.Progress, error) {

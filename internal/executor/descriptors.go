@@ -1,19 +1,28 @@
 package executor
 
 import (
+	"context"
 	"errors"
+	"net"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
 )
 
-// New mounts leave a quarter of the descriptors, up to maxReservedDescriptors, to the calls on the open ones.
-const maxReservedDescriptors = 2048
+const (
+	// New mounts leave a quarter of the descriptors, up to maxReservedDescriptors, to the calls on the open ones.
+	mountReserveDivisor, maxReservedDescriptors = 4, 2048
+	// New connections leave a quarter of that reserve to the calls that are running.
+	connectionReserveDivisor = 4
+	acceptRetryInterval      = 10 * time.Millisecond
+)
 
-// checkFreeDescriptors fails with EMFILE if only the reserve is free. The kernel assigns the lowest free number, so all below it are in use.
-func checkFreeDescriptors() error {
+// checkFreeDescriptors fails with EMFILE if only 1/reserveDivisor of the reserve is free.
+// The kernel assigns the lowest free number, so all below it are in use.
+func checkFreeDescriptors(reserveDivisor uint64) error {
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return os.NewSyscallError("getrlimit", err)
@@ -23,16 +32,32 @@ func checkFreeDescriptors() error {
 		return os.NewSyscallError("open", err)
 	}
 	unix.Close(lowestFree)
-	if uint64(lowestFree) >= limit.Cur-min(limit.Cur/4, maxReservedDescriptors) {
+	if uint64(lowestFree) >= limit.Cur-min(limit.Cur/mountReserveDivisor, maxReservedDescriptors)/reserveDivisor {
 		return os.NewSyscallError("keep a reserve", unix.EMFILE)
 	}
 	return nil
 }
 
-// classifyDescriptorError makes the failure of a mount retryable if its cause is a lack of descriptors.
-func classifyDescriptorError(err error) error {
-	if errors.Is(err, unix.EMFILE) && apierror.HasCode(err, apierror.Internal) {
-		return apierror.New(apierror.Busy, "the executor is at its limit of open files: unmount others, or raise its RLIMIT_NOFILE (%w)", err)
+// A reservingListener leaves connections in the kernel's backlog while the descriptors are low, until ctx ends.
+type reservingListener struct {
+	net.Listener
+	ctx context.Context
+}
+
+func (l reservingListener) Accept() (net.Conn, error) {
+	for l.ctx.Err() == nil && errors.Is(checkFreeDescriptors(connectionReserveDivisor), unix.EMFILE) {
+		time.Sleep(acceptRetryInterval)
 	}
-	return err
+	return l.Listener.Accept()
+}
+
+// classifyDescriptorError makes the failure of a call retryable if its cause is a lack of descriptors, and it has committed nothing.
+func classifyDescriptorError(err error) error {
+	if !errors.Is(err, unix.EMFILE) && !errors.Is(err, unix.ENFILE) {
+		return err
+	}
+	if coded := apierror.From(err); coded.Code != apierror.Internal || coded.CommittedGeneration != 0 || coded.NeedsAcknowledgement {
+		return err
+	}
+	return apierror.New(apierror.Busy, "the executor is at its limit of open files: unmount others, or raise its RLIMIT_NOFILE (%w)", err)
 }

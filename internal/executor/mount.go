@@ -30,8 +30,7 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-func (s *service) Mount(ctx context.Context, request *pb.MountRequest) (_ *pb.MountInfo, err error) {
-	defer func() { err = classifyDescriptorError(err) }()
+func (s *service) Mount(ctx context.Context, request *pb.MountRequest) (*pb.MountInfo, error) {
 	record, err := s.newMountRecord(ctx, request)
 	if err != nil {
 		return nil, err
@@ -189,7 +188,7 @@ func (s *service) mountSnapshot(ctx context.Context, i *instance, spec snapshot.
 	}
 	defer queue.release()
 	if spec.Replaces == nil {
-		if err := checkFreeDescriptors(); err != nil {
+		if err := checkFreeDescriptors(1); err != nil {
 			return err
 		}
 	}

@@ -103,7 +103,7 @@ func (s *service) newHandler() http.Handler {
 // serveSockets serves listener until ctx ends. With a guard it requires tokens there, and serves operatorListener without.
 func (s *service) serveSockets(ctx context.Context, listener, operatorListener net.Listener, guard *access.Guard) error {
 	serve := func(ctx context.Context, listener net.Listener, handler http.Handler) error {
-		return transport.ServeHTTP(ctx, listener, newSocketServer(s.addIdentityPath(access.Audit(handler, getLocalSubject))))
+		return transport.ServeHTTP(ctx, reservingListener{listener, ctx}, newSocketServer(s.addIdentityPath(access.Audit(handler, getLocalSubject))))
 	}
 	if guard == nil {
 		return serve(ctx, listener, s.handler)

@@ -234,18 +234,23 @@ func (f *diskFixture) attachThinDisk() *disk {
 	return thin
 }
 
-// failWriteback makes the kernel fail to write the dirty pages of paths, whose blocks are allocated, and of no other file on thin.
-func (f *diskFixture) failWriteback(thin *disk, syncArguments []string, paths ...string) {
-	image, err := os.OpenFile(thin.image, os.O_RDWR, 0)
-	require.NoError(f.t, err)
+// punchBlocks removes the blocks of paths, which are on d, from its image.
+func punchBlocks(t *testing.T, d *disk, paths ...string) {
+	image, err := os.OpenFile(d.image, os.O_RDWR, 0)
+	require.NoError(t, err)
 	defer image.Close()
-	listing := testcluster.RunTool(f.t, "filefrag", append([]string{"-e", "-b4096"}, paths...)...)
+	listing := testcluster.RunTool(t, "filefrag", append([]string{"-e", "-b4096"}, paths...)...)
 	for _, match := range regexp.MustCompile(`(?m)^ *\d+: *\d+\.\. *\d+: *(\d+)\.\. *\d+: *(\d+):`).FindAllStringSubmatch(listing, -1) {
 		var firstBlock, blockCount int64
 		_, err := fmt.Sscan(match[1]+" "+match[2], &firstBlock, &blockCount)
-		require.NoError(f.t, err)
-		require.NoError(f.t, unix.Fallocate(int(image.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, firstBlock*4096, blockCount*4096))
+		require.NoError(t, err)
+		require.NoError(t, unix.Fallocate(int(image.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, firstBlock*4096, blockCount*4096))
 	}
+}
+
+// failWriteback makes the kernel fail to write the dirty pages of paths, whose blocks are allocated, and of no other file on thin.
+func (f *diskFixture) failWriteback(thin *disk, syncArguments []string, paths ...string) {
+	punchBlocks(f.t, thin, paths...)
 	f.disk.syncFiles() // ext4 reuses the blocks only after a journal commit.
 	defer f.disk.fillUp()()
 	if exec.Command("sync", syncArguments...).Run() == nil {

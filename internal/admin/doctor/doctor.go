@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/executor/device"
+	"github.com/quillfern/snapws/internal/executor/environment"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/overlay"
 	"github.com/quillfern/snapws/internal/executor/snapshot/plaincopy"
@@ -104,7 +106,10 @@ func checkPrivilege() Check {
 	if !runner.CanMount() {
 		return Check{"privilege", Warning, fmt.Sprintf("user %d lacks CAP_SYS_ADMIN, which an executor needs for the overlay backend", os.Geteuid())}
 	}
-	return Check{"privilege", Passed, fmt.Sprintf("user %d has CAP_SYS_ADMIN", os.Geteuid())}
+	if missing := environment.FindMissing(environment.AllCapabilities...); len(missing) > 0 {
+		return Check{"privilege", Warning, fmt.Sprintf("user %d lacks %s, which an executor needs for some mounts", os.Geteuid(), strings.Join(missing, " and "))}
+	}
+	return Check{"privilege", Passed, fmt.Sprintf("user %d has CAP_SYS_ADMIN, and every other capability that an executor uses", os.Geteuid())}
 }
 
 // checkOverlay opens the backend as an executor does, which mounts a trial snapshot and a trial pool.

@@ -91,7 +91,7 @@ func (s *Segment) applyRecord(record *pb.CacheSegmentRecord, epoch uint64) error
 	}
 	s.state, s.tail, s.loggedCount = max(s.state, record.GetState()), record.GetTail(), len(s.extents)
 	s.stamp = stamp{inode: record.GetInode(), size: record.GetSize(), modifiedNanos: record.GetModifiedNs(), changedNanos: record.GetChangedNs()}
-	if s.changeCount = 0; record.GetEpoch() != epoch {
+	if s.changeCount, s.mayLackWrites = 0, record.GetEpoch() != epoch; s.mayLackWrites {
 		s.changeCount = 1
 	}
 	return nil

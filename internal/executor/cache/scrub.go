@@ -4,11 +4,11 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"io"
 	"iter"
 	"log/slog"
 	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -96,29 +96,36 @@ func (w *Workspace) markDamaged(segment *Segment) {
 	w.flushIndex()
 }
 
+// A directReader reads past the page cache, unless the device needs a larger alignment than BlockSize.
+type directReader struct{ direct, buffered *os.File }
+
+func (r directReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	length, err := r.direct.ReadAt(buffer, offset)
+	if errors.Is(err, unix.EINVAL) {
+		return r.buffered.ReadAt(buffer, offset)
+	}
+	return length, err
+}
+
+// openDirectReader returns the segment's own file if its file system has no direct I/O.
+func (s *Segment) openDirectReader() (_ io.ReaderAt, closeReader func()) {
+	direct, err := s.reopenFile(unix.O_DIRECT)
+	if err != nil {
+		return s.file, func() {}
+	}
+	return directReader{direct, s.file}, func() { direct.Close() }
+}
+
 // isDamagedOnDisk hashes the segment on one thread. Where it can, it bypasses the page cache, which would hide a bad block and lose its content to the scrub.
 func (s *Segment) isDamagedOnDisk(ctx context.Context) bool {
-	file := s.file
-	if raw, err := s.file.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { // After a failure the reads go through the page cache.
-			if direct, err := os.OpenFile("/proc/self/fd/"+strconv.Itoa(int(descriptor)), os.O_RDONLY|unix.O_DIRECT, 0); err == nil {
-				file = direct
-			}
-		})
-	}
-	if file != s.file {
-		defer file.Close()
-	}
+	reader, closeReader := s.openDirectReader()
+	defer closeReader()
 	for extents := s.getExtents(); len(extents) > 0 && ctx.Err() == nil; {
 		count := 1
 		for count < len(extents) && isAdjacent(extents[count-1], extents[count]) && sumAlignedSizes(extents[:count+1]) <= chunk.MaxSize {
 			count++
 		}
-		err := verifyExtents(file, extents[:count])
-		if errors.Is(err, unix.EINVAL) { // The device needs a larger alignment.
-			err = verifyExtents(s.file, extents[:count])
-		}
-		if err != nil {
+		if err := verifyExtents(reader, extents[:count]); err != nil {
 			return !errors.Is(err, os.ErrClosed) // A segment is closed when its last pin ends.
 		}
 		extents = extents[count:]

@@ -79,8 +79,10 @@ type Segment struct {
 	// missingCount counts the planned chunks that are not written yet.
 	missingCount atomic.Int64
 
-	// verifyMutex makes concurrent checks share one verification.
+	// verifyMutex makes concurrent checks share one verification, and guards mayLackWrites.
 	verifyMutex sync.Mutex
+	// mayLackWrites says that an earlier process ended without syncing the file. Any descriptor may have consumed the error of its writeback.
+	mayLackWrites bool
 
 	mutex       sync.Mutex
 	extents     []extent
@@ -205,10 +207,15 @@ func (s *Segment) isShareable() bool {
 }
 
 // OpenFile opens the file that the cache checks, which its path may no longer name.
-func (s *Segment) OpenFile() (file *os.File, err error) {
+func (s *Segment) OpenFile() (*os.File, error) { return s.reopenFile(0) }
+
+// reopenFile returns another read-only description of the file, with the further flags.
+func (s *Segment) reopenFile(flags int) (file *os.File, err error) {
 	connection, controlErr := s.file.SyscallConn()
 	if controlErr == nil {
-		controlErr = connection.Control(func(descriptor uintptr) { file, err = os.Open("/proc/self/fd/" + strconv.Itoa(int(descriptor))) })
+		controlErr = connection.Control(func(descriptor uintptr) {
+			file, err = os.OpenFile("/proc/self/fd/"+strconv.Itoa(int(descriptor)), os.O_RDONLY|flags, 0)
+		})
 	}
 	return file, cmp.Or(controlErr, err)
 }
@@ -378,7 +385,14 @@ func (s *Segment) scrub(now time.Time) bool {
 }
 
 // verify hashes every chunk, and checks that the file has the last chunk's padding.
+// With mayLackWrites it reads the disk, because the page cache keeps what the kernel has failed to write. The caller holds verifyMutex.
 func (s *Segment) verify() bool {
+	var reader io.ReaderAt = s.file
+	if s.mayLackWrites {
+		direct, closeReader := s.openDirectReader()
+		defer closeReader()
+		reader, s.mayLackWrites = direct, false
+	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	var failed atomic.Bool
@@ -390,7 +404,7 @@ func (s *Segment) verify() bool {
 		batch := extents[:count]
 		extents = extents[count:]
 		group.Go(func() error {
-			err := verifyExtents(s.file, batch)
+			err := verifyExtents(reader, batch)
 			failed.CompareAndSwap(false, err != nil)
 			return err
 		})

@@ -71,17 +71,28 @@ func CheckOwner(userID uint32) error {
 
 // ListMissingCapabilities returns what this process lacks to serve other users' runs. The caller must not modify the result.
 var ListMissingCapabilities = sync.OnceValue(func() (missing []string) {
+	if !snapshot.CanUseFanotify() {
+		missing = FindMissing(capability.CAP_LEASE)
+	}
+	// Without CAP_FSETID the kernel clears the set-group-ID bit on another group's file, and reports no error.
+	return append(missing, FindMissing(capability.CAP_SYS_PTRACE, capability.CAP_FSETID)...)
+})
+
+// AllCapabilities are those that an executor uses. The Podman command of docs/containers.md grants exactly these.
+var AllCapabilities = []capability.Cap{
+	capability.CAP_SYS_ADMIN, capability.CAP_SYS_PTRACE, capability.CAP_SYS_CHROOT, capability.CAP_DAC_OVERRIDE, capability.CAP_DAC_READ_SEARCH,
+	capability.CAP_CHOWN, capability.CAP_FOWNER, capability.CAP_FSETID, capability.CAP_SETUID, capability.CAP_SETGID, capability.CAP_SETFCAP,
+	capability.CAP_LEASE, capability.CAP_MKNOD,
+}
+
+// FindMissing returns the names of those of required that this process lacks, such as "CAP_LEASE".
+func FindMissing(required ...capability.Cap) (missing []string) {
 	capabilities, err := capability.NewPid2(0)
 	isLoaded := err == nil && capabilities.Load() == nil
-	if (!isLoaded || !capabilities.Get(capability.EFFECTIVE, capability.CAP_LEASE)) && !snapshot.CanUseFanotify() {
-		missing = append(missing, "CAP_LEASE")
-	}
-	if !isLoaded || !capabilities.Get(capability.EFFECTIVE, capability.CAP_SYS_PTRACE) {
-		missing = append(missing, "CAP_SYS_PTRACE")
-	}
-	// Without it the kernel clears the bit on another group's file, and reports no error.
-	if !isLoaded || !capabilities.Get(capability.EFFECTIVE, capability.CAP_FSETID) {
-		missing = append(missing, "CAP_FSETID")
+	for _, c := range required {
+		if !isLoaded || !capabilities.Get(capability.EFFECTIVE, c) {
+			missing = append(missing, "CAP_"+strings.ToUpper(c.String()))
+		}
 	}
 	return missing
-})
+}

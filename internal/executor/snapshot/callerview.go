@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quillfern/snapws/internal/executor/snapshot/usage"
+
 	"github.com/quillfern/snapws/internal/apierror"
 )
 
@@ -53,6 +55,8 @@ func (c Credentials) openRoot() (int, error) {
 		root, err := unix.Open(fmt.Sprintf("/proc/%d/root", c.ProcessID), flags, 0)
 		if err == nil {
 			return root, nil
+		} else if usage.IsResourceError(err) {
+			return -1, err
 		}
 		if !hasSameMounts(c.ProcessID) {
 			return -1, fmt.Errorf("%w: it needs CAP_SYS_PTRACE to open the root of process %d: %v",

@@ -60,6 +60,8 @@ type Flusher struct {
 	// root has been open since the mount began or was recovered, so its syncfs reports every writeback error since then, once.
 	root     *os.File
 	openTime time.Time
+	// fileSystemKey is FlusherConfig.PoolPath, or else the device number.
+	fileSystemKey string
 	// poolSyncs is nil outside a pool.
 	poolSyncs *poolSyncRecord
 	// dataLoss is the cause of the loss, or nil. isRecorded says that dataLossName has it.
@@ -85,9 +87,11 @@ type FlushGroup struct {
 	// poolSyncs is indexed by FlusherConfig.PoolPath.
 	poolSyncs map[string]*poolSyncRecord
 
-	// clearMutex guards clearTimes, which has the last call of clearOldError that synced each device.
+	// syncfsTimes has the end of the last syncfs of each file system, by Flusher.fileSystemKey.
+	syncfsTimes map[string]time.Time
+
+	// clearMutex makes concurrent calls of clearOldError share a syncfs.
 	clearMutex sync.Mutex
-	clearTimes map[uint64]time.Time
 }
 
 // OpenFlusher returns the Flusher of a new or recovered mount. The caller closes it.
@@ -104,10 +108,10 @@ func (g *FlushGroup) OpenFlusher(config FlusherConfig) (*Flusher, error) {
 		return nil, os.NewSyscallError("fcntl", err)
 	}
 	f.root, f.openTime = os.NewFile(uintptr(root), "flusher"), time.Now()
-	if config.IsNew {
-		if config.PoolPath == "" {
-			g.clearOldError(root)
-		}
+	var stat unix.Stat_t
+	_ = unix.Fstat(root, &stat) // The descriptor is valid.
+	if f.fileSystemKey = cmp.Or(config.PoolPath, fmt.Sprint(stat.Dev)); config.IsNew {
+		g.clearOldError(f.fileSystemKey, root)
 		f.syncfsTime = time.Now()
 	}
 	g.mutex.Lock()
@@ -125,20 +129,27 @@ func (g *FlushGroup) OpenFlusher(config FlusherConfig) (*Flusher, error) {
 
 // clearOldError keeps a new mount from taking an earlier error of its file system for its own:
 // a descriptor's first syncfs also reports one that nobody had seen before it was opened.
-func (g *FlushGroup) clearOldError(root int) {
-	var stat unix.Stat_t
-	_ = unix.Fstat(root, &stat) // The descriptor is valid.
+func (g *FlushGroup) clearOldError(fileSystemKey string, root int) {
 	g.clearMutex.Lock()
 	defer g.clearMutex.Unlock()
-	if time.Since(g.clearTimes[stat.Dev]) > maxSyncfsAge {
-		if unix.Syncfs(root) != nil {
-			g.syncSharedFileSystems()
-		}
-		if g.clearTimes == nil {
-			g.clearTimes = map[uint64]time.Time{}
-		}
-		g.clearTimes[stat.Dev] = time.Now()
+	g.mutex.Lock()
+	isRecent := time.Since(g.syncfsTimes[fileSystemKey]) <= maxSyncfsAge
+	if g.mutex.Unlock(); isRecent {
+		return
 	}
+	err := unix.Syncfs(root)
+	if g.recordSyncfs(fileSystemKey); err != nil {
+		g.syncSharedFileSystems()
+	}
+}
+
+func (g *FlushGroup) recordSyncfs(fileSystemKey string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.syncfsTimes == nil {
+		g.syncfsTimes = map[string]time.Time{}
+	}
+	g.syncfsTimes[fileSystemKey] = time.Now()
 }
 
 func (g *FlushGroup) listFlushers() []*Flusher {
@@ -153,9 +164,7 @@ func (g *FlushGroup) Close() {
 	oldestByFileSystem := map[string]*Flusher{} // Its syncfs reports every error that another's would.
 	syncfsTimes := map[string]time.Time{}
 	for _, f := range flushers {
-		var stat unix.Stat_t
-		_ = f.useRoot(func(root int) error { return unix.Fstat(root, &stat) }) // The descriptor is valid.
-		key := cmp.Or(f.config.PoolPath, fmt.Sprint(stat.Dev))
+		key := f.fileSystemKey
 		f.mutex.Lock()
 		if f.dataLoss.Load() == nil && (oldestByFileSystem[key] == nil || f.syncfsTime.Before(syncfsTimes[key])) {
 			oldestByFileSystem[key], syncfsTimes[key] = f, f.syncfsTime
@@ -233,7 +242,8 @@ func (f *Flusher) SyncFileSystem() error {
 func (f *Flusher) syncFileSystem() error {
 	startTime := time.Now()
 	err := f.useRoot(func(root int) error {
-		if err := unix.Syncfs(root); err != nil {
+		err := unix.Syncfs(root)
+		if f.group.recordSyncfs(f.fileSystemKey); err != nil {
 			return f.MarkDataLost("syncfs: " + err.Error())
 		}
 		return f.CheckIntegrity()

@@ -94,7 +94,7 @@ type KeptDirectory struct {
 func (k KeptDirectory) IsEmptyOrRemoved() bool {
 	directory, err := openAt(unix.AT_FDCWD, k.Path, directoryFlags, 0)
 	if err != nil {
-		return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP)
+		return IsMissingPathError(err)
 	}
 	defer unix.Close(directory)
 	identity, err := GetIdentity(directory, "")

@@ -39,7 +39,7 @@ func (c Credentials) PropagateMount(path string) error {
 			err = unix.MoveMount(clone, "", parent, name, unix.MOVE_MOUNT_F_EMPTY_PATH)
 		}
 		if err != nil {
-			return fmt.Errorf("attach %q in the mount namespace of process %d: %w", path, c.ProcessID, err)
+			return fmt.Errorf("attach %q in the mount namespace of process %d, which needs CAP_SYS_CHROOT: %w", path, c.ProcessID, err)
 		}
 		return nil
 	})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot/renames"
+	"github.com/quillfern/snapws/internal/executor/snapshot/usage"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/metrics"
@@ -239,7 +240,9 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 func (s *Scanner) walk(w *workers, options CaptureOptions, previous *node, hashBudget int64) (root *node, isHashed bool, err error) {
 	pass := walker{Scanner: s, workers: w, options: options}
 	pass.hashBudget.Store(hashBudget)
-	pass.listMappings()
+	if err := pass.listMappings(); err != nil {
+		return &node{}, false, err
+	}
 	if s.watcher != nil {
 		s.watcher.readEvents()
 	}
@@ -305,6 +308,8 @@ func (s *Scanner) checkClosed(w *workers, first, root *node, tree manifest.Tree,
 			isOpenNow, _ := CheckOpenForWriting(file, n.version.inode)
 			isOpen = isOpen || isOpenNow
 			unix.Close(file)
+		} else if usage.IsResourceError(err) {
+			return NewPathError("open", paths[index], err)
 		}
 		if isOpen {
 			return apierror.New(apierror.Busy, "%q is open for writing: close it, or commit with --allow-open-files", paths[index])

@@ -37,7 +37,9 @@ func (c *Capture) CheckUnchanged(ctx context.Context, selection Selection) error
 	err := runWorkers(ctx, s.caller, func(w *workers) error {
 		pass, root := walker{Scanner: s, workers: w, options: CaptureOptions{Selection: selection}, skipsIgnored: true}, &node{}
 		pass.hashBudget.Store(math.MaxInt64)
-		pass.listMappings()
+		if err := pass.listMappings(); err != nil {
+			return err
+		}
 		if err := pass.walkNode(s.Root, ".", "", root, c.root); err != nil {
 			return err
 		}

@@ -162,6 +162,19 @@ func checkCoverable(directory int, caller Credentials) error {
 // Open returns an O_PATH descriptor of what the target's path now names.
 func (t *Target) Open() (int, error) { return openDirectoryPath(t.Path, false) }
 
+// IsMissingPathError reports whether err says that a path leads to no directory. Any other error says nothing about the path.
+func IsMissingPathError(err error) bool {
+	return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP)
+}
+
+// NewOpenError converts the error of opening or examining the target.
+func (t *Target) NewOpenError(err error) error {
+	if IsMissingPathError(err) {
+		return t.NewMissingError()
+	}
+	return NewPathError("open", t.Path, err)
+}
+
 // RemoveDirectory removes the directory if it is empty.
 func (t *Target) RemoveDirectory() { _ = unix.Unlinkat(t.Parent, t.Name, unix.AT_REMOVEDIR) }
 

@@ -53,8 +53,16 @@ func (u *Updater) CheckUnused(tree manifest.Tree, dependentFiles []manifest.Entr
 		return err
 	}
 	for _, entry := range entries {
-		if entry.Kind == manifest.File && u.isOpen(entry.Path) {
+		if entry.Kind != manifest.File {
+			continue
+		}
+		switch err := u.probeWriteLease(entry.Path); {
+		case errors.Is(err, unix.EAGAIN):
 			return apierror.New(apierror.Busy, "%q is open in a process outside the run's cgroup, and the rebase must change it or its atomic group", entry.Path)
+		case errors.Is(err, errNoLease):
+			return files.CheckAllProcesses()
+		case err != nil && !IsMissingPathError(err): // A capture finds that a missing path has changed.
+			return NewPathError("open", entry.Path, err)
 		}
 	}
 	return nil
@@ -76,15 +84,22 @@ func (u *Updater) addFile(files *usage.FileSet, entry manifest.Entry) error {
 	}
 }
 
-// isOpen asks for a write lease, which the kernel refuses if any other descriptor is open on the file. Without leases it returns false.
-func (u *Updater) isOpen(path string) bool {
+// errNoLease means that the file is another user's and this process lacks CAP_LEASE or the permission to read it, or that leases are disabled.
+var errNoLease = errors.New("no lease is available")
+
+// probeWriteLease returns EAGAIN if any other descriptor is open on the file. It is faster than a scan of all processes.
+func (u *Updater) probeWriteLease(path string) error {
 	file, err := u.scanner.openPath(u.site.Published, path, fileFlags, unix.RESOLVE_NO_XDEV)
-	if err != nil {
-		return false
+	if errors.Is(err, fs.ErrPermission) {
+		return errNoLease
+	} else if err != nil {
+		return err
 	}
 	defer unix.Close(file)
 	if _, err = unix.FcntlInt(uintptr(file), unix.F_SETLEASE, unix.F_WRLCK); err == nil {
 		_, _ = unix.FcntlInt(uintptr(file), unix.F_SETLEASE, unix.F_UNLCK) // Closing the file also ends the lease.
+	} else if !errors.Is(err, unix.EAGAIN) {
+		return errNoLease
 	}
-	return errors.Is(err, unix.EAGAIN)
+	return err
 }

@@ -106,10 +106,12 @@ type walker struct {
 	mappingsNanos int64
 }
 
-func (w *walker) listMappings() {
+func (w *walker) listMappings() (err error) {
 	if w.hidesMappings {
-		w.mappingsNanos, w.mappedNames = GetFileClock(), usage.ListMappedNames()
+		w.mappingsNanos = GetFileClock()
+		w.mappedNames, err = usage.ListMappedNames()
 	}
+	return err
 }
 
 // mayBeMapped reports whether n, which is a file, may have had a writable mapping that listMappings did not find. Its first write changes the ctime.

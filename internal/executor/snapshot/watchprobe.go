@@ -41,9 +41,19 @@ func reportsUpperOpens(probeDirectory string) bool {
 		if p.isPassed, err = probeUpperOpens(probeDirectory); !p.isPassed {
 			slog.Info("every commit reads the metadata of all files that its mount has written: inotify does not report opens through overlayfs", "error", err)
 		}
-		p.isDone = !errors.Is(err, unix.ENOSPC)
+		p.isDone = !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EMFILE)
 	}
 	return p.isPassed
+}
+
+// CreateProbeOverlay calls create with the option volatile, so that the overlay's end waits for no sync.
+// The kernel refuses that option while the upper file system has a writeback error that no syncfs has reported.
+func CreateProbeOverlay(create func(options ...string) (int, error)) (int, error) {
+	overlay, err := create("volatile")
+	if errors.Is(err, unix.EIO) {
+		return create()
+	}
+	return overlay, err
 }
 
 // probeUpperOpens tests an overlay in probeDirectory.
@@ -62,8 +72,10 @@ func probeUpperOpens(probeDirectory string) (isReported bool, err error) {
 	if err = errors.Join(err, os.WriteFile(path+"/upper/file", nil, 0o600)); err != nil {
 		return false, err
 	}
-	options := []string{"lowerdir=" + path + "/lower", "upperdir=" + path + "/upper", "workdir=" + path + "/work", "volatile"}
-	overlay, err := mountapi.CreateMount("overlay", options, mountapi.SafeAttributes)
+	options := []string{"lowerdir=" + path + "/lower", "upperdir=" + path + "/upper", "workdir=" + path + "/work"}
+	overlay, err := CreateProbeOverlay(func(extraOptions ...string) (int, error) {
+		return mountapi.CreateMount("overlay", append(options, extraOptions...), mountapi.SafeAttributes)
+	})
 	if err != nil {
 		return false, err
 	}

@@ -133,10 +133,13 @@ func TestWriteThroughAnInheritedCopyIsSeenOrFails(t *testing.T) {
 					}
 					return nil
 				})
+				if isWritten {
+					require.NoError(f, writeFile(fmt.Sprintf("/proc/%d/root%s/later", sandbox.Process.Pid, mount.Target), "2"), "the sandbox keeps its mount")
+				}
 				require.NoError(f, stop())
 				if isWritten {
 					f.requireCode(err, apierror.UncommittedChanges)
-					f.runScript(mount.Target, "echo 2 >later")
+					f.runScript(mount.Target, "echo 3 >>later; grep -q 23 later")
 					f.requireChanges(mount, "+late +later")
 					err = mount.Unmount(f.Context(), nil)
 				}

@@ -8,6 +8,7 @@
 package overlay
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -77,6 +78,8 @@ type background struct {
 	// syncs end overlays, and wait for a sync of the upper file system. At the limit, unmounts wait.
 	syncs  errgroup.Group
 	merges errgroup.Group
+	// writebacks wait for the disk to store an imageFile.
+	writebacks sync.WaitGroup
 }
 
 func (b *background) closeMount(descriptor int) {
@@ -135,7 +138,7 @@ func Open(directory string, options Options) (*Backend, error) {
 	usesLoopDevices := options.ForceLoopDevices || failpoint.Override("overlay.loop-devices", 0) == 1
 	b.layers = newLayerCache(&layerFactory{directory: directory, usesLoopDevices: usesLoopDevices, background: &b.background})
 	b.namespaces, _ = simplelru.NewLRU(maxOwnerCount, func(_ owner, namespace *os.File) { namespace.Close() }) // The size is positive.
-	if err = b.openSafeMounts(); err == nil {
+	if err = cmp.Or(b.openSafeMounts(), checkFileHandles()); err == nil {
 		if err = b.probe(); err != nil && !b.layers.usesLoopDevices {
 			slog.Debug("trying loop devices", "error", err)
 			b.layers.usesLoopDevices = true
@@ -184,7 +187,7 @@ func (b *Backend) getSource(mountID id.Mount) string {
 
 // removeEndedMounts removes the mounts that were never published or were replaced, and detaches what remains of ended ones.
 // The caller closes replacedPins once the pool is open: a replaced overlay can be the last to keep it mounted, and its end would count as a reboot.
-func (b *Backend) removeEndedMounts() (replacedPins []int, _ error) {
+func (b *Backend) removeEndedMounts() (replacedPins []endedPin, _ error) {
 	table, err := mountinfo.GetMounts(nil)
 	if err != nil {
 		return nil, err
@@ -212,7 +215,9 @@ func (b *Backend) removeEndedMounts() (replacedPins []int, _ error) {
 				if isReplaced[mountID] {
 					replacedPins = appendPin(replacedPins, b.inherited[mountID])
 				}
-				detachDevice(entry.Mountpoint, b.inherited[mountID].device)
+				if err := detachDevice(entry.Mountpoint, b.inherited[mountID].device); err != nil {
+					slog.Warn("cannot detach an ended mount", "path", entry.Mountpoint, "error", err)
+				}
 			}
 		}
 	}
@@ -220,11 +225,11 @@ func (b *Backend) removeEndedMounts() (replacedPins []int, _ error) {
 }
 
 // appendPin appends a detached clone of attached, unless that has left its path.
-func appendPin(pins []int, attached kernelMount) []int {
-	if root, ok := openDevice(attached.path, attached.device); ok {
+func appendPin(pins []endedPin, attached kernelMount) []endedPin {
+	if root, err := openDevice(attached.path, attached.device); err == nil {
 		defer unix.Close(root)
 		if pin, err := cloneMount(root); err == nil {
-			return append(pins, pin)
+			return append(pins, endedPin{descriptor: pin})
 		}
 	}
 	return pins
@@ -341,8 +346,9 @@ func (b *Backend) RemoveUnrecovered(keep func(id.Mount) bool) error {
 // Discard implements snapshot.Backend.
 func (b *Backend) Discard(mountID id.Mount, path string) error {
 	if inherited, ok := b.inherited[mountID]; ok {
-		detachDevice(path, inherited.device)
-		detachDevice(inherited.path, inherited.device)
+		if err := errors.Join(detachDevice(path, inherited.device), detachDevice(inherited.path, inherited.device)); err != nil {
+			return err
+		}
 	}
 	if target, err := snapshot.OpenTarget(path, snapshot.Credentials{}, false); err == nil {
 		defer target.Close()
@@ -368,9 +374,10 @@ func (b *Backend) RetireSegment(segmentPath string) { b.layers.retireSegment(seg
 func (b *Backend) Close() error {
 	close(b.closing)
 	b.evictor.Wait()
-	b.flushers.Close()
 	err := b.background.merges.Wait()
 	b.layers.evict(time.Now().Add(2 * idleTimeout))
+	b.background.writebacks.Wait()
+	b.flushers.Close()
 	b.namespaces.Purge()
 	for _, mount := range b.padding.mounts {
 		b.background.closeMount(mount)

@@ -2,7 +2,6 @@ package overlay
 
 import (
 	"context"
-	"errors"
 	"math"
 	"os"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/executor/gitindex"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
@@ -96,6 +94,8 @@ type indexContent struct {
 	// tables are those of the last stack for which the content was current. The workspace's mutex guards them.
 	tables []*inodeTable
 	file   *os.File
+	// stored has file, unless that is virtual.
+	stored *imageFile
 	// deviceServer and segmentPath are set if the file is virtual.
 	deviceServer id.Segment
 	segmentPath  string
@@ -128,13 +128,20 @@ func (f *layerFactory) createIndexContent(base snapshot.Base, fileOwner owner, i
 	if err != nil {
 		return nil, err
 	}
-	if c.file, err = os.OpenFile(f.directory, os.O_RDWR|unix.O_TMPFILE, 0o600); err != nil {
-		return nil, err
+	c.stored, err = f.createImageFile(func(file *os.File) error {
+		c.file = file
+		_, err := file.Write(data)
+		return err
+	})
+	return c, err
+}
+
+func (f *layerFactory) closeIndexContent(c *indexContent) {
+	if c.stored != nil {
+		f.closeImageFile(c.stored)
+	} else {
+		c.file.Close()
 	}
-	if _, err := c.file.Write(data); err != nil {
-		return nil, errors.Join(err, c.file.Close())
-	}
-	return c, nil
 }
 
 func (c *indexContent) convertIndexes(

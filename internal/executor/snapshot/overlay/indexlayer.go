@@ -51,7 +51,7 @@ func (c *layerCache) addIndexLayer(layers []*layer, base snapshot.Base, fileOwne
 	w := c.lockWorkspace(base.WorkspaceID(), base.Tree().Len())
 	defer w.mutex.Unlock()
 	top := w.indexLayers[fileOwner]
-	if top == nil || !top.content.isCurrentFor(base, indexes, tables) {
+	if top == nil || top.hasLostWrites() || !top.content.isCurrentFor(base, indexes, tables) {
 		if c.dropIndexLayers(w, fileOwner); len(w.indexLayers) == maxIndexOwners {
 			c.dropIndexLayers(w, w.listIndexOwners()[0])
 		}
@@ -92,7 +92,7 @@ func (c *layerCache) dropIndexLayers(w *workspaceLayers, owners ...owner) {
 	for _, fileOwner := range owners {
 		if top := w.indexLayers[fileOwner]; top != nil {
 			delete(w.indexLayers, fileOwner)
-			if top.content.file.Close(); top.layer != nil {
+			if c.closeIndexContent(top.content); top.layer != nil {
 				c.release(top.layer)
 			}
 		}
@@ -138,6 +138,9 @@ func (f *layerFactory) updateIndexImage(top *indexLayer, tree manifest.Tree) err
 	created, err := f.createLayer(erofs.NewLayout(entries, false), manifest.Digest{}, top.content)
 	if err != nil {
 		return err
+	}
+	if top.content.stored != nil {
+		created.imageFiles = append(created.imageFiles, top.content.stored)
 	}
 	if top.layer != nil {
 		f.release(top.layer)

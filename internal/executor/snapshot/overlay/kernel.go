@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
 )
 
 // cloneMount returns a detached bind mount of a descriptor's directory.
@@ -18,16 +20,29 @@ func cloneMount(descriptor int) (int, error) {
 
 // reconfigure remounts a mount's superblock. The flag "ro" or "rw" applies to all of its mounts in all namespaces.
 func reconfigure(mount int, flags ...string) error {
-	context, err := unix.Fspick(mount, "", unix.FSPICK_CLOEXEC|unix.FSPICK_EMPTY_PATH)
+	context, err := prepareReconfiguration(mount, flags...)
 	if err != nil {
-		return os.NewSyscallError("fspick", err)
+		return err
 	}
 	defer unix.Close(context)
+	return applyReconfiguration(context)
+}
+
+// prepareReconfiguration returns the descriptor that applyReconfiguration needs. It refers to the superblock's root until the caller closes it.
+func prepareReconfiguration(mount int, flags ...string) (context int, err error) {
+	if context, err = unix.Fspick(mount, "", unix.FSPICK_CLOEXEC|unix.FSPICK_EMPTY_PATH); err != nil {
+		return -1, os.NewSyscallError("fspick", err)
+	}
 	for _, flag := range flags {
 		if err := unix.FsconfigSetFlag(context, flag); err != nil {
-			return os.NewSyscallError("set the flag "+flag, err)
+			unix.Close(context)
+			return -1, os.NewSyscallError("set the flag "+flag, err)
 		}
 	}
+	return context, nil
+}
+
+func applyReconfiguration(context int) error {
 	return os.NewSyscallError("remount", unix.FsconfigReconfigure(context))
 }
 
@@ -55,7 +70,9 @@ func createUserNamespace(o owner) (*os.File, error) {
 		Ptrace:      true,
 		Pdeathsig:   unix.SIGKILL,
 	}})
-	if err != nil {
+	if o.uid == 0 && errors.Is(err, unix.EPERM) {
+		return nil, apierror.New(apierror.PermissionDenied, "the executor needs CAP_SETFCAP and CAP_SETGID to mount for owner 0:%d: %w", o.gid, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("create a user namespace for owner %d:%d: %w", o.uid, o.gid, err)
 	}
 	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/user", process.Pid))

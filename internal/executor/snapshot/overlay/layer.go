@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,13 +8,11 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
-	"github.com/quillfern/snapws/internal/platform/durable"
 	"github.com/quillfern/snapws/internal/platform/metrics"
 	"github.com/quillfern/snapws/internal/platform/mountapi"
 )
@@ -48,9 +45,8 @@ type layer struct {
 	switchingDevices []string
 	pages            pageDropper
 	mount            int
-	// image is the unlinked file. hasLostWrites says that the kernel has failed to write it.
-	image         *os.File
-	hasLostWrites atomic.Bool
+	// imageFiles starts with the image, which the layer keeps open. The others are the wrappers' image and the converted indexes.
+	imageFiles []*imageFile
 	// loopDevice is the image's device if loop devices are in use.
 	loopDevice     string
 	referenceCount atomic.Int32
@@ -67,9 +63,6 @@ func acquire(layers []*layer) []*layer {
 // isUsableFor reports whether every segment that the layer reads stays intact for as long as base is open.
 // A mount that begins complete does not depend on a device server. awaitsSwitch accepts a layer that will leave its server.
 func (l *layer) isUsableFor(base snapshot.Base, awaitsSwitch bool) bool {
-	if durable.HasWritebackFailed(l.image) {
-		l.hasLostWrites.Store(true)
-	}
 	l.deviceMutex.Lock()
 	if len(l.switchingDevices) > 0 && l.deviceServer != base.GetDeviceServer() && !slices.ContainsFunc(l.switchingDevices, hasVirtualFile) {
 		l.deviceServer, l.switchingDevices = id.Segment{}, nil
@@ -77,10 +70,14 @@ func (l *layer) isUsableFor(base snapshot.Base, awaitsSwitch bool) bool {
 	needsOtherServer := !l.deviceServer.IsZero() && l.deviceServer != base.GetDeviceServer()
 	willSwitch := awaitsSwitch && len(l.switchingDevices) > 0
 	l.deviceMutex.Unlock()
-	if l.hasLostWrites.Load() || needsOtherServer && !willSwitch || l.hasWrappers && l.usesDirectIO != base.ForbidsReadahead() {
+	if l.hasLostWrites() || needsOtherServer && !willSwitch || l.hasWrappers && l.usesDirectIO != base.ForbidsReadahead() {
 		return false
 	}
 	return !slices.ContainsFunc(l.segments, func(segment string) bool { return !base.HasSegmentFile(segment) })
+}
+
+func (l *layer) hasLostWrites() bool {
+	return slices.ContainsFunc(l.imageFiles, (*imageFile).hasFailed)
 }
 
 // layerFactory creates and destroys layers.
@@ -104,14 +101,15 @@ func (f *layerFactory) createLayer(layout *erofs.Layout, digest manifest.Digest,
 	if err != nil {
 		return nil, err
 	}
-	imageFile, err := f.writeImage(image)
+	file, err := f.writeImage(image)
 	if err != nil {
 		return nil, err
 	}
-	l := &layer{digest: digest, entryCount: image.EntryCount, isCompact: layout.IsCompact(), table: newInodeTable(layout), image: imageFile}
+	l := &layer{digest: digest, entryCount: image.EntryCount, isCompact: layout.IsCompact(), table: newInodeTable(layout), imageFiles: []*imageFile{file}}
 	if err := f.mountImage(l, image.Devices, source); err != nil {
 		l.pages.close()
-		return nil, errors.Join(err, imageFile.Close())
+		f.closeImageFile(file)
+		return nil, err
 	}
 	l.referenceCount.Store(1)
 	l.pages.start()
@@ -123,9 +121,9 @@ func (f *layerFactory) mountImage(l *layer, deviceNames []string, source snapsho
 	var opened, virtualDevices []*os.File
 	defer func() { closeFiles(opened) }()
 	// files has what the kernel reads: the image, and then its devices. virtualIndexes are the positions of virtualDevices in it.
-	files, virtualIndexes := []*os.File{l.image}, []int{}
+	files, virtualIndexes := []*os.File{l.imageFiles[0].file}, []int{}
 	if f.usesLoopDevices {
-		if files[0], err = attachLoopDevice(l.image, 0, false); err != nil {
+		if files[0], err = attachLoopDevice(files[0], 0, false); err != nil {
 			return err
 		}
 		opened, l.loopDevice = append(opened, files[0]), files[0].Name()
@@ -157,7 +155,7 @@ func (f *layerFactory) mountImage(l *layer, deviceNames []string, source snapsho
 		if l.usesDirectIO = source.ForbidsReadahead(); l.usesDirectIO {
 			options = append(options, "directio")
 		}
-		wrappers, restoreReadahead, err := f.openWrappers(virtualDevices)
+		wrappers, restoreReadahead, err := f.openWrappers(l, virtualDevices)
 		if err != nil {
 			return err
 		}
@@ -178,15 +176,8 @@ func (f *layerFactory) mountImage(l *layer, deviceNames []string, source snapsho
 	return err
 }
 
-func (f *layerFactory) writeImage(image erofs.Image) (*os.File, error) {
-	file, err := os.OpenFile(f.directory, os.O_RDWR|unix.O_TMPFILE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err := image.Write(file); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
+func (f *layerFactory) writeImage(image erofs.Image) (*imageFile, error) {
+	return f.createImageFile(func(file *os.File) error { return image.Write(file) })
 }
 
 // openMount returns a new detached mount of the layer.
@@ -202,7 +193,7 @@ func (f *layerFactory) release(layers ...*layer) {
 	for _, l := range layers {
 		if l.referenceCount.Add(-1) == 0 {
 			l.pages.close()
-			l.image.Close() // The mount still refers to the file, so this frees nothing.
+			f.closeImageFile(l.imageFiles[0])
 			f.background.closeMount(l.mount)
 		}
 	}

@@ -51,7 +51,7 @@ func (m *mount) createOverlayOnBase(spec snapshot.Spec, directory int) (int, err
 	}
 	layers = b.layers.addIndexLayer(layers, spec.Base, owner{spec.UID, spec.GID})
 	defer b.layers.release(layers...)
-	if spec.BeforePublish != nil {
+	if m.watchImages(layers); spec.BeforePublish != nil {
 		m.listLowerPaths = newPathLookup(layers)
 	}
 	return b.stackOnLayers(spec, directory, layers)

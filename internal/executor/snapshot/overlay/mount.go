@@ -31,6 +31,8 @@ type mount struct {
 	base             snapshot.Base
 	// flusher is nil for a mount without an upper layer.
 	flusher *snapshot.Flusher
+	// areImagesWritten is nil for the overlay of an earlier process. See watchImages.
+	areImagesWritten chan struct{}
 	// listLowerPaths is set for Spec.BeforePublish.
 	listLowerPaths func(number uint32) []string
 
@@ -122,7 +124,7 @@ func (m *mount) attach(caller snapshot.Credentials, overlay, directory int, sync
 		err = os.NewSyscallError("fsync", unix.Fsync(directory))
 	}
 	if err == nil {
-		err = m.moveOnto(overlay, mountPoint, 0)
+		err = m.moveOnto(overlay, mountPoint, "", 0)
 	}
 	if err == nil {
 		snapshot.SetCoveredMode(mountPoint)
@@ -132,23 +134,32 @@ func (m *mount) attach(caller snapshot.Credentials, overlay, directory int, sync
 	return err
 }
 
-func (m *mount) moveOnto(overlay, mountPoint, flags int) error {
+// moveOnto attaches overlay at name in parent, or at parent itself if name is empty. That cannot be undone, so an error means that it did not happen.
+func (m *mount) moveOnto(overlay, parent int, name string, flags int) (err error) {
+	if m.device, _, err = statRoot(overlay, ""); err != nil {
+		return err
+	}
 	failpoint.Reach("overlay.before-move")
-	if err := unix.MoveMount(overlay, "", mountPoint, "", flags|unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH); err != nil {
+	if err := unix.MoveMount(overlay, "", parent, name, flags|unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH); err != nil {
 		return snapshot.NewPathError("mount at", m.target.Path, err)
 	}
-	if err := m.adopt(overlay); err != nil {
-		_ = unix.Unmount(snapshot.GetDescriptorPath(overlay), unix.MNT_DETACH) // Recover or Discard finds it if this fails too.
-		return err
+	if m.pin, err = cloneMount(overlay); err != nil { // Before Linux 6.15, only an attached mount can be cloned.
+		slog.Warn("a mount has no pin until it is unmounted or rebased", "path", m.target.Path, "error", err)
 	}
 	return nil
 }
 
-// adopt pins the attached overlay that root is open on.
-func (m *mount) adopt(root int) (err error) {
-	if m.device, _, err = statRoot(root, ""); err == nil {
-		m.pin, err = cloneMount(root)
+// acquirePin sets m.pin, unless it is set.
+func (m *mount) acquirePin() error {
+	if m.pin >= 0 {
+		return nil
 	}
+	root, err := m.openRoot()
+	if err != nil {
+		return err
+	}
+	defer unix.Close(root)
+	m.pin, err = cloneMount(root)
 	return err
 }
 
@@ -164,31 +175,48 @@ func (m *mount) replace(replaced *mount, overlay, directory int) error {
 		err = m.swap(overlay)
 	}
 	if err != nil {
-		return errors.Join(err, writeRecord(directory, record{IsPending: true}))
+		return errors.Join(err, writeRecord(directory, record{IsPending: true}), replaced.restoreTarget())
 	}
 	return nil
 }
 
-// swap puts overlay in the place of the mount at the target.
+// swap puts overlay in the place of the mount at the target. After an error, overlay is not visible there.
+// No step after the first change needs a new descriptor.
 func (m *mount) swap(overlay int) error {
 	top, err := m.target.Open()
 	if err != nil {
 		return snapshot.NewPathError("open", m.target.Path, err)
 	}
 	defer unix.Close(top)
-	beneathErr := m.moveOnto(overlay, top, failpoint.Override("overlay.move-beneath-flag", moveMountBeneath))
-	if err := unix.Unmount(snapshot.GetDescriptorPath(top), unix.MNT_DETACH); err != nil {
-		return snapshot.NewPathError("unmount", m.target.Path, err)
-	} else if beneathErr == nil {
+	err = m.moveOnto(overlay, top, "", failpoint.Override("overlay.move-beneath-flag", moveMountBeneath))
+	isBeneath := err == nil
+	if !isBeneath && !errors.Is(err, unix.EINVAL) {
+		return err
+	}
+	if err := detachRoot(top, m.target.Path); err != nil {
+		// A mount cannot be detached from beneath another. It must take no writes once that one is gone.
+		return errors.Join(err, setReadOnly(overlay, true))
+	} else if isBeneath {
 		return nil
 	}
 	// Without MOVE_MOUNT_BENEATH, the mount point shows for a moment. It keeps snapshot.CoveredMode.
-	mountPoint, err := m.target.Open()
-	if err != nil {
-		return snapshot.NewPathError("open", m.target.Path, err)
+	return m.moveOnto(overlay, m.target.Parent, m.target.Name, 0)
+}
+
+// restoreTarget attaches the pin if a failed swap has left the mount point uncovered.
+func (m *mount) restoreTarget() error {
+	device, _, err := statRoot(m.target.Parent, m.target.Name)
+	if err != nil || device == m.device {
+		return err
 	}
-	defer unix.Close(mountPoint)
-	return m.moveOnto(overlay, mountPoint, 0)
+	pin := endedPin{m.pin, m.remounted}
+	if err = setReadOnly(m.pin, m.isTargetReadOnly); err == nil {
+		err = m.moveOnto(m.pin, m.target.Parent, m.target.Name, 0)
+	}
+	if err != nil {
+		return err
+	}
+	return pin.close()
 }
 
 func (m *mount) resume(spec snapshot.Spec) (err error) {
@@ -205,9 +233,11 @@ func (m *mount) resume(spec snapshot.Spec) (err error) {
 	inherited, isAttached := m.backend.inherited[m.id]
 	if isAttached && (err != nil || device != inherited.device) {
 		// A second overlay on the same upper directory would corrupt both.
-		if root, isMounted := openDevice(inherited.path, inherited.device); isMounted {
+		if root, err := openDevice(inherited.path, inherited.device); err == nil {
 			unix.Close(root)
 			return apierror.New(apierror.Busy, "another program has moved or bind-mounted it to %q: move it back, or unmount that", inherited.path)
+		} else if !isMissingMountError(err) {
+			return err
 		}
 		isAttached = false
 	}
@@ -216,11 +246,12 @@ func (m *mount) resume(spec snapshot.Spec) (err error) {
 			return errors.New("the data directory was replaced while the mount was in use, so its changes are out of the executor's reach: " +
 				"copy what you need out of the mount, then discard it")
 		}
+		m.device = device
 		if err := m.adoptTarget(); err != nil {
 			return err
 		}
 		if !spec.HasDeadLower {
-			return errors.Join(m.thaw(), m.setExemptBytes(spec.ExemptBytes)) // The earlier process may have died during an unmount.
+			return m.setExemptBytes(spec.ExemptBytes)
 		}
 		// The FUSE server died with the earlier process. As far as possible, keep the old overlay off the upper directory.
 		_ = m.freeze()
@@ -261,16 +292,20 @@ func (m *mount) resume(spec snapshot.Spec) (err error) {
 	return m.closeOverlay(overlay, err)
 }
 
+// adoptTarget pins the overlay of an earlier process, and makes it writable again if that process died during an unmount.
 func (m *mount) adoptTarget() error {
-	root, err := m.target.Open()
+	root, err := m.openRoot()
 	if err != nil {
-		return snapshot.NewPathError("open", m.target.Path, err)
-	}
-	defer unix.Close(root)
-	if err := setReadOnly(root, m.isTargetReadOnly); err != nil { // The earlier process may have died during an unmount.
 		return err
 	}
-	return m.adopt(root)
+	defer unix.Close(root)
+	if err := setReadOnly(root, m.isTargetReadOnly); err != nil {
+		return err
+	}
+	if m.pin, err = cloneMount(root); err != nil || m.isReadOnly {
+		return err
+	}
+	return reconfigure(m.pin, "rw")
 }
 
 // statRoot returns a directory's device number and birth time. An overlay's root has the birth time of its upper directory.
@@ -281,27 +316,47 @@ func statRoot(parent int, name string) (device uint64, birth unix.StatxTimestamp
 	return unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Btime, os.NewSyscallError("statx", err)
 }
 
-// openDevice opens the directory at path, if it is on device.
-func openDevice(path string, device uint64) (int, bool) {
-	root, err := (&snapshot.Target{Path: path}).Open()
+// openDevice opens the directory at path. Its error satisfies isMissingMountError if path leads to no directory on device.
+func openDevice(path string, device uint64) (int, error) {
+	target := &snapshot.Target{Path: path}
+	root, err := target.Open()
 	if err != nil {
-		return -1, false
+		return -1, target.NewOpenError(err)
 	}
-	if actual, _, err := statRoot(root, ""); err != nil || actual != device {
+	actual, _, err := statRoot(root, "")
+	if err == nil && actual != device {
+		err = target.NewMissingError()
+	}
+	if err != nil {
 		unix.Close(root)
-		return -1, false
+		return -1, err
 	}
-	return root, true
+	return root, nil
 }
 
+func isMissingMountError(err error) bool { return apierror.HasCode(err, apierror.NotFound) }
+
+// openRoot opens the mount at the target, also if an ancestor was renamed.
+func (m *mount) openRoot() (int, error) { return openDevice(m.target.GetCurrentPath(), m.device) }
+
 // detachDevice detaches the mount at path, if it is a mount of device.
-func detachDevice(path string, device uint64) {
-	if root, ok := openDevice(path, device); ok {
-		if err := unix.Unmount(snapshot.GetDescriptorPath(root), unix.MNT_DETACH); err != nil {
-			slog.Warn("cannot detach an ended mount", "path", path, "error", err)
-		}
-		unix.Close(root)
+func detachDevice(path string, device uint64) error {
+	root, err := openDevice(path, device)
+	if isMissingMountError(err) {
+		return nil
+	} else if err != nil {
+		return err
 	}
+	defer unix.Close(root)
+	return detachRoot(root, path)
+}
+
+// detachRoot detaches the mount that root is open on.
+func detachRoot(root int, path string) error {
+	if err := unix.Unmount(snapshot.GetDescriptorPath(root), unix.MNT_DETACH); err != nil {
+		return snapshot.NewPathError("unmount", path, err)
+	}
+	return nil
 }
 
 // checkUpper returns an error unless the upper directory still exists.
@@ -310,7 +365,9 @@ func (m *mount) checkUpper() error {
 		return apierror.New(apierror.NotFound, "mount %s has ended", m.id)
 	}
 	var stat unix.Stat_t
-	if err := unix.Fstat(m.upper, &stat); err != nil || stat.Nlink == 0 || m.store != nil && m.store.IsDeleted() {
+	if err := unix.Fstat(m.upper, &stat); err != nil {
+		return os.NewSyscallError("examine the upper directory", err)
+	} else if stat.Nlink == 0 || m.store != nil && m.store.IsDeleted() {
 		return apierror.New(apierror.NotFound, "the changes of %q were deleted from the executor's data directory", m.target.Path)
 	}
 	return nil
@@ -326,15 +383,18 @@ func (m *mount) checkPublished() error {
 			return err
 		}
 	}
-	root, ok := openDevice(m.target.Path, m.device)
-	if !ok {
-		return m.target.NewMissingError()
+	root, err := openDevice(m.target.Path, m.device)
+	if err != nil {
+		return err
 	}
 	return unix.Close(root)
 }
 
 // Capture implements snapshot.Mount.
 func (m *mount) Capture(ctx context.Context, options snapshot.CaptureOptions) (*snapshot.Capture, error) {
+	if err := m.waitForImages(ctx); err != nil {
+		return nil, err
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return snapshot.CaptureWhilePublished(ctx, m.scanner, options, m.checkPublished)

@@ -7,8 +7,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/moby/sys/capability"
 	"golang.org/x/sys/unix"
 
+	"github.com/quillfern/snapws/internal/executor/environment"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
 	"github.com/quillfern/snapws/internal/format/chunk"
@@ -56,7 +58,9 @@ func (b *Backend) probe() error {
 		return err
 	}
 	defer b.layers.release(image)
-	overlay, err := b.stackOnLayers(spec, directory, []*layer{image}, "volatile") // Its end must not wait for a sync.
+	overlay, err := snapshot.CreateProbeOverlay(func(options ...string) (int, error) {
+		return b.stackOnLayers(spec, directory, []*layer{image}, options...)
+	})
 	if err != nil {
 		return err
 	}
@@ -96,4 +100,13 @@ var checkShortRead = func(path string) error {
 // GetTraits implements snapshot.Backend.
 func (b *Backend) GetTraits() snapshot.Traits {
 	return snapshot.Traits{UsesLoopDevices: b.layers.usesLoopDevices, EnforcesSizeLimits: true, SwitchesVirtualFiles: b.layers.switchesVirtualFiles}
+}
+
+// checkFileHandles fails unless this process may open files by their handles. Otherwise it could not verify the segments of a surviving
+// mount, which would be fenced after a restart, nor tell to which mount a rename belongs.
+func checkFileHandles() error {
+	if missing := environment.FindMissing(capability.CAP_DAC_READ_SEARCH); len(missing) > 0 {
+		return fmt.Errorf("the executor lacks %s, which it needs to open files by their handles", missing[0])
+	}
+	return nil
 }

@@ -22,16 +22,29 @@ const (
 type reaper struct {
 	mountsPath string
 	stores     chan upperStore
-	pins       chan int
+	pins       chan endedPin
 	// closeRequests has channels that are closed once the earlier pins are.
 	closeRequests chan chan struct{}
 	loops         sync.WaitGroup
 	deletions     errgroup.Group
 }
 
+// An endedPin is the last descriptor of an overlay. remounted, unless it is nil, is closed once the overlay's freeze no longer uses it.
+type endedPin struct {
+	descriptor int
+	remounted  chan struct{}
+}
+
+func (p endedPin) close() error {
+	if p.remounted != nil {
+		<-p.remounted
+	}
+	return unix.Close(p.descriptor)
+}
+
 func startReaper(mountsPath string) *reaper {
 	r := &reaper{
-		mountsPath: mountsPath, stores: make(chan upperStore, maxBatchLength), pins: make(chan int, maxBatchLength), closeRequests: make(chan chan struct{}),
+		mountsPath: mountsPath, stores: make(chan upperStore, maxBatchLength), pins: make(chan endedPin, maxBatchLength), closeRequests: make(chan chan struct{}),
 	}
 	r.deletions.SetLimit(maxConcurrentDeletions)
 	r.loops.Go(func() { processBatches(r.stores, nil, storeBatchDelay, r.deleteStores) })
@@ -43,7 +56,7 @@ func startReaper(mountsPath string) *reaper {
 func (r *reaper) addStore(ended upperStore) { r.stores <- ended }
 
 // addPin closes the last descriptor of a writable overlay in the pool, which no process can reach.
-func (r *reaper) addPin(pin int) { r.pins <- pin }
+func (r *reaper) addPin(pin endedPin) { r.pins <- pin }
 
 // closePins returns once the pins that were added before the call are closed.
 func (r *reaper) closePins() {
@@ -71,10 +84,10 @@ func (r *reaper) deleteStores(stores []upperStore) {
 }
 
 // closeTogether closes pins concurrently: the end of each overlay syncs the pool, and concurrent syncs share a transaction.
-func closeTogether(pins []int) {
+func closeTogether(pins []endedPin) {
 	var closes sync.WaitGroup
 	for _, pin := range pins {
-		closes.Go(func() { unix.Close(pin) })
+		closes.Go(func() { _ = pin.close() }) // The descriptor is valid.
 	}
 	closes.Wait()
 }

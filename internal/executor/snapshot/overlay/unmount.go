@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"strings"
 	"time"
 
@@ -37,23 +36,30 @@ func (m *mount) end(ctx context.Context, filter snapshot.CaptureFilter, check fu
 	} else if err := m.checkUpper(); err != nil && (check != nil || m.target == nil) {
 		return err
 	}
+	if err := m.acquirePin(); err != nil {
+		return err
+	}
 	path := m.target.GetCurrentPath()
-	var isCounted bool
-	if err := snapshot.RetryWhileBusy(ctx, func() (err error) { isCounted, err = m.checkUnused(path); return err }); err != nil {
+	var copyCount int
+	if err := snapshot.RetryWhileBusy(ctx, func() (err error) { copyCount, err = m.checkUnused(path); return err }); err != nil {
 		return err
 	}
 	checkContent := func() error {
 		return snapshot.CheckCapture(ctx, m.scanner, snapshot.CaptureOptions{SinglePass: true}, filter, check)
 	}
 	// A run's writes fail while the mount is read-only, so first check that the unmount is likely to succeed.
-	err := checkContent()
-	if err == nil && isCounted && publishSuccessor == nil {
-		err = m.detachWithoutSync(ctx, checkContent)
-	} else if err == nil {
+	err, isDetached := checkContent(), false
+	if err == nil && copyCount == 1 && publishSuccessor == nil {
+		isDetached, err = m.detachOnlyCopy(ctx, checkContent)
+	}
+	if err == nil && !isDetached {
 		err = m.freezeAndDetach(ctx, checkContent, publishSuccessor)
 	}
 	if err != nil {
 		return err
+	}
+	if publishSuccessor == nil {
+		m.record.releaseMountPoint(m.target)
 	}
 	m.base.HandOverMount(m.pin)
 	if err := m.remove(); err != nil {
@@ -62,86 +68,60 @@ func (m *mount) end(ctx context.Context, filter snapshot.CaptureFilter, check fu
 	return nil
 }
 
+// freezeAndDetach detaches the mount only after its last check, because that also takes it from the namespaces that inherited it, for good.
 func (m *mount) freezeAndDetach(ctx context.Context, checkContent, publishSuccessor func() error) error {
+	thawContext, err := prepareReconfiguration(m.pin, "rw")
+	if err != nil {
+		return err
+	}
+	defer unix.Close(thawContext)
 	if err := snapshot.RetryWhileBusy(ctx, m.freeze); err != nil {
 		return err
 	}
-	err := checkContent() // Nothing can change now.
+	err = checkContent() // Nothing can change now.
 	if err == nil && publishSuccessor != nil {
 		err = publishSuccessor()
+	} else if err == nil {
+		err = detachDevice(m.target.GetCurrentPath(), m.device)
 	}
-	if err != nil {
-		return errors.Join(err, m.thaw())
-	}
-	if publishSuccessor == nil {
-		m.detachTarget()
-	}
-	return nil
-}
-
-func (m *mount) detachTarget() {
-	detachDevice(m.target.GetCurrentPath(), m.device)
-	m.record.releaseMountPoint(m.target)
-}
-
-// detachWithoutSync is freezeAndDetach without the sync of the whole pool that a freeze starts. It needs the reference counts.
-//
-// It makes only the mount at the target read-only. Its inherited copies end with it, or with its mount point. If one outlasts that,
-// the overlay is frozen after all. A write that went through a copy in the meantime restores the mount.
-func (m *mount) detachWithoutSync(ctx context.Context, checkContent func() error) error {
-	if err := snapshot.RetryWhileBusy(ctx, func() error { return m.setTargetReadOnly(true) }); err != nil {
-		return err
-	}
-	hasOtherPath := m.countIdleMounts(m.target.GetCurrentPath()) != 1
-	if err := checkContent(); err != nil {
-		return errors.Join(err, m.setTargetReadOnly(m.isTargetReadOnly))
-	}
-	if m.detachTarget(); !hasOtherPath {
-		return nil
-	}
-	var err error
-	if !m.hasOnlyPin() {
-		err = snapshot.RetryWhileBusy(ctx, m.freeze)
-	}
-	if err == nil {
-		err = checkContent()
-	}
-	if err != nil {
-		return errors.Join(err, m.thaw(), m.attachPin())
-	}
-	return nil
-}
-
-// setTargetReadOnly changes the mount at the target, and none of its copies.
-func (m *mount) setTargetReadOnly(isReadOnly bool) error {
-	root, ok := openDevice(m.target.GetCurrentPath(), m.device)
-	if !ok {
-		return m.target.NewMissingError()
-	}
-	defer unix.Close(root)
-	err := setReadOnly(root, isReadOnly)
-	if errors.Is(err, unix.EBUSY) {
-		return apierror.New(apierror.Busy, "%q is in use: a file is open for writing", m.target.Path)
+	if err != nil && !m.isReadOnly {
+		<-m.remounted
+		return errors.Join(err, applyReconfiguration(thawContext))
 	}
 	return err
 }
 
-// attachPin undoes detachTarget.
-func (m *mount) attachPin() error {
-	directory, err := unix.Open(m.backend.state.GetPath(m.id), unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+// detachOnlyCopy is freezeAndDetach without the sync of the whole pool that a freeze starts: it makes only the mount at the target read-only.
+// It changes nothing if the reference counts then show another path to the overlay.
+func (m *mount) detachOnlyCopy(ctx context.Context, checkContent func() error) (isDetached bool, _ error) {
+	root, err := m.openRoot()
 	if err != nil {
-		return os.NewSyscallError("open the private directory", err)
+		return false, err
 	}
-	defer unix.Close(directory)
-	pin := m.pin
-	if err = setReadOnly(pin, m.isTargetReadOnly); err == nil {
-		err = m.attach(m.caller, pin, directory, false)
-	}
-	if err != nil {
-		m.pin = pin
+	defer unix.Close(root)
+	err = snapshot.RetryWhileBusy(ctx, func() error {
+		err := setReadOnly(root, true)
+		if errors.Is(err, unix.EBUSY) {
+			return m.newOpenForWritingError()
+		}
 		return err
+	})
+	if err != nil {
+		return false, err
 	}
-	return unix.Close(pin)
+	if m.countIdleCopies(root) == 1 {
+		if err = checkContent(); err == nil {
+			err = detachRoot(root, m.target.Path)
+		}
+		if err == nil {
+			return true, nil
+		}
+	}
+	return false, errors.Join(err, setReadOnly(root, m.isTargetReadOnly))
+}
+
+func (m *mount) newOpenForWritingError() error {
+	return apierror.New(apierror.Busy, "%q is in use: a file is open for writing", m.target.Path)
 }
 
 // freeze makes the overlay read-only in every namespace, or returns busy if a file is open for writing.
@@ -165,7 +145,7 @@ func (m *mount) freeze() error {
 		select {
 		case <-remounted:
 			if errors.Is(err, unix.EBUSY) {
-				return apierror.New(apierror.Busy, "%q is in use: a file is open for writing", m.target.Path)
+				return m.newOpenForWritingError()
 			} else if err != nil && m.store != nil && (errors.Is(err, unix.EROFS) || m.store.CheckIntegrity() != nil) {
 				return nil //nolint:nilerr // A file system that has lost a write fails the sync, and refuses writes by itself.
 			}
@@ -178,25 +158,10 @@ func (m *mount) freeze() error {
 	}
 }
 
-func (m *mount) thaw() error {
-	if m.isReadOnly {
-		return nil
-	}
-	if m.remounted != nil {
-		<-m.remounted
-	}
-	return reconfigure(m.pin, "rw")
-}
-
 // releasePin closes the pin in the background.
 func (m *mount) releasePin() {
-	if pin, remounted := m.pin, m.remounted; pin >= 0 {
-		m.backend.background.syncs.Go(func() error {
-			if remounted != nil {
-				<-remounted
-			}
-			return unix.Close(pin)
-		})
+	if m.pin >= 0 {
+		m.backend.background.syncs.Go(endedPin{m.pin, m.remounted}.close)
 	}
 	m.pin, m.remounted = -1, nil
 }
@@ -207,8 +172,8 @@ func (m *mount) remove() error {
 		m.store.MarkEnded()
 	}
 	err := m.backend.state.Remove(m.id)
-	if _, isInPool := m.store.(*pool.Layer); isInPool && m.pin >= 0 && m.remounted == nil {
-		m.backend.reaper.addPin(m.pin)
+	if _, isInPool := m.store.(*pool.Layer); isInPool && m.pin >= 0 {
+		m.backend.reaper.addPin(endedPin{m.pin, m.remounted})
 		m.pin = -1
 	}
 	if m.store != nil {

@@ -15,6 +15,9 @@ func (m *mount) OpenUpdater() (*snapshot.Updater, error) {
 	if err := m.checkPublished(); err != nil {
 		return nil, err
 	}
+	if err := m.acquirePin(); err != nil {
+		return nil, err
+	}
 	site := snapshot.UpdateSite{Name: "update", SetExemptBytes: m.setExemptBytes}
 	var errs [5]error
 	// The pin is a mount of its own, so a read-only mount stays so for the run.

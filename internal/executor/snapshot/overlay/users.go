@@ -37,27 +37,45 @@ var getReferenceReader = sync.OnceValue(func() *mountrefs.Reader {
 })
 
 // checkUnused returns busy while a process or sandbox uses the mount. It scans for users only if the mount may have one.
-// isCounted says that the reference count has ruled them out.
-func (m *mount) checkUnused(path string) (isCounted bool, _ error) {
-	if getReferenceReader() != nil && recountUntil(func() bool { return checkMountUsers(path, m.device) == nil && m.countIdleMounts(path) > 0 }) {
-		return true, nil
+// copyCount is the result of countIdleCopies if the reference count has ruled them out, and otherwise 0.
+func (m *mount) checkUnused(path string) (copyCount int, _ error) {
+	isIdle := func() bool {
+		if checkMountUsers(path, m.device) != nil {
+			return false
+		}
+		root, err := openDevice(path, m.device)
+		if err != nil {
+			return false // The scan reports it.
+		}
+		defer unix.Close(root)
+		copyCount = m.countIdleCopies(root)
+		return copyCount > 0
+	}
+	if getReferenceReader() != nil && recountUntil(isIdle) {
+		return copyCount, nil
 	}
 	if err := scanForUsers(path, m.device, m.pin); err != nil {
-		return false, err
-	} else if m.isLayer() {
-		return false, apierror.New(apierror.Busy, "%q is in use: it is a layer of another overlay, such as a sandbox's", path)
+		return 0, err
 	}
-	return false, nil
+	return 0, m.checkNotLayer(path)
 }
 
-// isLayer reports whether another overlay reads from the mount. No mount table lists such a use by its device.
-func (m *mount) isLayer() bool {
+// checkNotLayer returns busy if another overlay reads from the mount. No mount table lists such a use by its device.
+func (m *mount) checkNotLayer(path string) (err error) {
+	if getReferenceReader() == nil {
+		return nil
+	}
 	var counts mountrefs.Counts
-	return getReferenceReader() != nil && recountUntil(func() bool {
-		var err error
+	recountUntil(func() bool {
 		counts, err = getReferenceReader().ReadCounts(m.pin, m.device)
 		return err == nil
-	}) && counts.LayerCount > 0
+	})
+	if err != nil {
+		return apierror.New(apierror.Busy, "cannot tell whether %q is a layer of another overlay: %w", path, err)
+	} else if counts.LayerCount > 0 {
+		return apierror.New(apierror.Busy, "%q is in use: it is a layer of another overlay, such as a sandbox's", path)
+	}
+	return nil
 }
 
 func recountUntil(isDone func() bool) bool {
@@ -70,24 +88,13 @@ func recountUntil(isDone func() bool) bool {
 	return true
 }
 
-// countIdleMounts counts the mount at path and its inherited copies. It returns 0 if anything else refers to the overlay:
+// countIdleCopies counts the attached mount that root is open on, and its inherited copies. It returns 0 if anything else refers to the overlay:
 // every user, and every other mount, holds the root directory or a descendant, whichever namespace it is in.
-func (m *mount) countIdleMounts(path string) int {
-	root, ok := openDevice(path, m.device)
-	if !ok {
-		return 0
-	}
-	defer unix.Close(root)
+func (m *mount) countIdleCopies(root int) int {
 	if counts, err := m.readCounts(root); err == nil && counts.ReferenceCount == pinReferenceCount+1+counts.CopyCount {
 		return counts.CopyCount
 	}
 	return 0
-}
-
-// hasOnlyPin reports whether no other process can reach the overlay any more.
-func (m *mount) hasOnlyPin() bool {
-	counts, err := m.readCounts(m.pin)
-	return err == nil && counts.ReferenceCount == pinReferenceCount
 }
 
 // readCounts first remounts the overlay, which drops the cached directory entries that nobody uses.
@@ -105,11 +112,13 @@ func (m *mount) readCounts(root int) (mountrefs.Counts, error) {
 // scanForUsers returns busy while a process or sandbox uses the mount of device at path. pin is the mount's pin, or -1.
 func scanForUsers(path string, device uint64, pin int) error {
 	userScansTotal.Inc()
-	root, ok := openDevice(path, device)
-	if !ok {
+	root, err := openDevice(path, device)
+	if isMissingMountError(err) {
 		return usage.CheckDetached(device, path)
+	} else if err != nil {
+		return err
 	}
-	err := usage.Check(root, path)
+	err = usage.Check(root, path)
 	unix.Close(root)
 	if err != nil {
 		return err
@@ -130,12 +139,17 @@ func checkMountUsers(path string, device uint64) error {
 		return err
 	}
 	defer target.Close()
-	if actual, _, err := statRoot(target.Parent, target.Name); err != nil || actual != device {
+	if actual, _, err := statRoot(target.Parent, target.Name); err != nil {
+		return target.NewOpenError(err)
+	} else if actual != device {
 		return target.NewMissingError()
 	}
-	// MNT_EXPIRE makes umount(2)'s test for users, but only marks an unused mount. statRoot cleared any earlier mark.
-	if errors.Is(unix.Unmount(snapshot.GetDescriptorPath(target.Parent)+"/"+target.Name, unix.MNT_EXPIRE|unix.UMOUNT_NOFOLLOW), unix.EBUSY) {
+	// MNT_EXPIRE makes umount(2)'s test for users, but only marks an unused mount, with EAGAIN. statRoot cleared any earlier mark.
+	err = unix.Unmount(snapshot.GetDescriptorPath(target.Parent)+"/"+target.Name, unix.MNT_EXPIRE|unix.UMOUNT_NOFOLLOW)
+	if errors.Is(err, unix.EBUSY) {
 		return apierror.New(apierror.Busy, "%q is in use: a process has a file open or its working directory there, or a file system is mounted inside", path)
+	} else if err != nil && !errors.Is(err, unix.EAGAIN) {
+		return snapshot.NewPathError("find the users of", path, err)
 	}
 	return nil
 }

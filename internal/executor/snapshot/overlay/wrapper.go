@@ -22,10 +22,10 @@ import (
 // a wrapper instead of the device gets the wrapper's page cache, whose readahead spans many small files. See journal/wrapper-files.md.
 const wrapperReadaheadBytes, sectorBytes = 2 << 20, 512
 
-// openWrappers returns a wrapper for each of devices. The kernel frees their image with the last wrapper.
+// openWrappers returns a wrapper for each of the devices of l. The kernel frees their image with the last wrapper.
 // Each opening of a wrapper copies the readahead size from the image's loop device, whose later users get the previous size after restoreReadahead.
-func (f *layerFactory) openWrappers(devices []*os.File) (wrappers []*os.File, restoreReadahead func(), err error) {
-	source, err := f.attachWrapperImage(devices)
+func (f *layerFactory) openWrappers(l *layer, devices []*os.File) (wrappers []*os.File, restoreReadahead func(), err error) {
+	source, err := f.attachWrapperImage(l, devices)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -47,7 +47,7 @@ func (f *layerFactory) openWrappers(devices []*os.File) (wrappers []*os.File, re
 	return wrappers, restoreReadahead, nil
 }
 
-func (f *layerFactory) attachWrapperImage(devices []*os.File) (device *os.File, _ error) {
+func (f *layerFactory) attachWrapperImage(l *layer, devices []*os.File) (device *os.File, _ error) {
 	image, err := buildWrapperImage(devices)
 	if err != nil {
 		return nil, err
@@ -56,8 +56,9 @@ func (f *layerFactory) attachWrapperImage(devices []*os.File) (device *os.File, 
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	return attachLoopDevice(file, 0, false)
+	defer f.closeImageFile(file)
+	l.imageFiles = append(l.imageFiles, file)
+	return attachLoopDevice(file.file, 0, false)
 }
 
 func mountWrappers(source *os.File, devices []*os.File) (wrappers []*os.File, _ error) {

@@ -233,10 +233,12 @@ func (m *mount) checkPublished() error {
 	}
 	directory, err := m.target.Open()
 	if err != nil {
-		return m.target.NewMissingError()
+		return m.target.NewOpenError(err)
 	}
 	defer unix.Close(directory)
-	if identity, err := snapshot.GetIdentity(directory, ""); err != nil || identity != m.record.Identity {
+	if identity, err := snapshot.GetIdentity(directory, ""); err != nil {
+		return m.target.NewOpenError(err)
+	} else if identity != m.record.Identity {
 		return m.target.NewMissingError()
 	}
 	return nil

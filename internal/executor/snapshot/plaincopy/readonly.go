@@ -5,22 +5,28 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 )
 
-// openPublished opens the target if it shows this mount's directory, and reports whether a bind mount covers that.
-func (m *mount) openPublished() (directory int, isCovered, ok bool) {
-	directory, err := unix.Openat(m.target.Parent, m.target.Name, unix.O_PATH|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+// openPublished opens the target, and reports whether a bind mount covers it. The error is not_found unless it shows this mount's directory.
+func (m *mount) openPublished() (directory int, isCovered bool, err error) {
+	directory, err = unix.Openat(m.target.Parent, m.target.Name, unix.O_PATH|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return -1, false, false
+		return -1, false, m.target.NewOpenError(err)
 	}
 	var stat unix.Statx_t
 	identity, err := snapshot.GetIdentity(directory, "")
-	if err != nil || identity != m.record.Identity || unix.Statx(directory, "", unix.AT_EMPTY_PATH, 0, &stat) != nil {
-		unix.Close(directory)
-		return -1, false, false
+	if err = errors.Join(err, unix.Statx(directory, "", unix.AT_EMPTY_PATH, 0, &stat)); err != nil {
+		err = m.target.NewOpenError(err)
+	} else if identity != m.record.Identity {
+		err = m.target.NewMissingError()
 	}
-	return directory, stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, true
+	if err != nil {
+		unix.Close(directory)
+		return -1, false, err
+	}
+	return directory, stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, nil
 }
 
 // attachReadOnlyBind covers a published read-only copy with a read-only bind mount of itself, if this process may create mounts.
@@ -28,9 +34,11 @@ func (m *mount) attachReadOnlyBind() error {
 	if !m.isReadOnly {
 		return nil
 	}
-	directory, isCovered, ok := m.openPublished()
-	if !ok {
+	directory, isCovered, err := m.openPublished()
+	if apierror.HasCode(err, apierror.NotFound) {
 		return nil
+	} else if err != nil {
+		return err
 	}
 	defer unix.Close(directory)
 	if isCovered {
@@ -52,9 +60,11 @@ func (m *mount) attachReadOnlyBind() error {
 
 // detachReadOnlyBind undoes attachReadOnlyBind, also for a mount of an earlier process.
 func (m *mount) detachReadOnlyBind() error {
-	directory, isCovered, ok := m.openPublished()
-	if !ok {
+	directory, isCovered, err := m.openPublished()
+	if apierror.HasCode(err, apierror.NotFound) {
 		return nil
+	} else if err != nil {
+		return err
 	}
 	defer unix.Close(directory)
 	var fileSystem unix.Statfs_t

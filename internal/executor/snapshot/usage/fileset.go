@@ -49,7 +49,7 @@ func (s *FileSet) CheckProcesses(processIDs []int) error {
 		if len(s.paths) > 0 && processID == 0 {
 			return apierror.New(apierror.PermissionDenied, "cannot tell which files the run has open: it has a process outside the executor's PID namespace")
 		}
-		if err := s.checkProcess(&process{pid: strconv.Itoa(processID)}); err != nil {
+		if err := runCompleteScan(func() error { return s.checkProcess(&process{pid: strconv.Itoa(processID)}) }); err != nil {
 			return err
 		}
 	}
@@ -61,12 +61,14 @@ func (s *FileSet) CheckAllProcesses() error {
 	if len(s.paths) == 0 {
 		return nil
 	}
-	for _, pid := range listProcessIDs()[1:] {
-		if err := s.checkProcess(&process{pid: pid}); apierror.HasCode(err, apierror.Busy) {
-			return err
+	return runCompleteScan(func() error {
+		for _, pid := range listProcessIDs()[1:] {
+			if err := s.checkProcess(&process{pid: pid}); apierror.HasCode(err, apierror.Busy) {
+				return err
+			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func (s *FileSet) checkProcess(p *process) error {
@@ -91,7 +93,7 @@ func (s *FileSet) checkProcess(p *process) error {
 		}
 	}
 	prefix := "/proc/" + threadIDs[0] + "/"
-	mappings, _ := os.ReadFile(prefix + "maps")
+	mappings, _ := readProcFile(prefix + "maps")
 	for line := range strings.Lines(string(mappings)) {
 		if mapped := s.findMapped(prefix, line); mapped != "" {
 			return apierror.New(apierror.Busy, "%q is mapped by %s, and the rebase must change it", mapped, p)

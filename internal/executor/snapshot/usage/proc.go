@@ -2,15 +2,48 @@ package usage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
 )
 
-// The readers of another process's files ignore errors: it can exit at any time, or belong to another user.
+// The readers of another process's files skip what they cannot read: it can exit at any time, or belong to another user.
+// A lack of descriptors or memory says nothing about that process, so it fails each scan that is running.
+
+var lastResourceError atomic.Pointer[error]
+
+// IsResourceError reports whether a system call failed for lack of descriptors or memory.
+func IsResourceError(err error) bool {
+	return errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM)
+}
+
+func recordReadError(err error) {
+	if IsResourceError(err) {
+		lastResourceError.Store(&err)
+	}
+}
+
+// runCompleteScan returns the error of scan, or else that of a read during it for which IsResourceError holds.
+func runCompleteScan(scan func() error) error {
+	previous := lastResourceError.Load()
+	err := scan()
+	if current := lastResourceError.Load(); err == nil && current != previous {
+		return fmt.Errorf("cannot tell which processes use the mount: %w", *current)
+	}
+	return err
+}
+
+func readProcFile(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	recordReadError(err)
+	return content, err
+}
 
 type device struct{ major, minor int }
 
@@ -64,7 +97,7 @@ func listNamespaces() ([]*namespace, error) {
 }
 
 func readNamespace(pid string) (*namespace, error) {
-	table, err := os.ReadFile("/proc/" + pid + "/mountinfo")
+	table, err := readProcFile("/proc/" + pid + "/mountinfo")
 	if err != nil {
 		return nil, err
 	}
@@ -81,10 +114,12 @@ func readNamespace(pid string) (*namespace, error) {
 func listNames(path string) []string {
 	directory, err := os.Open(path)
 	if err != nil {
+		recordReadError(err)
 		return nil
 	}
 	defer directory.Close()
-	names, _ := directory.Readdirnames(0)
+	names, err := directory.Readdirnames(0)
+	recordReadError(err)
 	return names
 }
 

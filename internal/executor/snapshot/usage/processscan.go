@@ -77,14 +77,15 @@ func CheckUnlistedMounts(deviceNumber uint64, pin int, path string) error {
 	if pin >= 0 && pinErr != nil {
 		return pinErr
 	}
-	for pid, mounts := range listUsedMounts() {
+	mountsByPID, err := listUsedMounts()
+	for pid, mounts := range mountsByPID {
 		for mount := range mounts {
 			if pid != os.Getpid() && mount.device == target && (pin < 0 || mount.id != pinStat.Mnt_id) {
 				return apierror.New(apierror.Busy, "%q is in use by %s", path, &process{pid: strconv.Itoa(pid)})
 			}
 		}
 	}
-	return nil
+	return err
 }
 
 // isOnlyUser reports whether a scan that began after this call found this process, and no other, using target.
@@ -99,8 +100,12 @@ func (s *processScanState) isOnlyUser(target device) bool {
 
 func (s *processScanState) scanProcesses() error {
 	return s.runScan(func(number uint64) error {
+		mountsByPID, err := listUsedMounts()
+		if err != nil {
+			return err
+		}
 		users := map[device]int{}
-		for pid, mounts := range listUsedMounts() {
+		for pid, mounts := range mountsByPID {
 			for mount := range mounts {
 				if user, found := users[mount.device]; !found {
 					users[mount.device] = pid
@@ -124,23 +129,24 @@ type usedMount struct {
 }
 
 // listUsedMounts returns, by PID, the mounts in which each visible process has a directory or descriptor.
-func listUsedMounts() map[int]map[usedMount]bool {
+func listUsedMounts() (map[int]map[usedMount]bool, error) {
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(processScanConcurrency)
 	mountsByPID := map[int]map[usedMount]bool{}
-	for _, name := range listProcessIDs() {
-		group.Go(func() error {
-			pid, _ := strconv.Atoi(name) // listProcessIDs returns only numbers.
-			mounts := readUsedMountsUnlessBlocked(name, readUsedMounts)
-			mutex.Lock()
-			defer mutex.Unlock()
-			mountsByPID[pid] = mounts
-			return nil
-		})
-	}
-	_ = group.Wait() // No function fails.
-	return mountsByPID
+	return mountsByPID, runCompleteScan(func() error {
+		for _, name := range listProcessIDs() {
+			group.Go(func() error {
+				pid, _ := strconv.Atoi(name) // listProcessIDs returns only numbers.
+				mounts := readUsedMountsUnlessBlocked(name, readUsedMounts)
+				mutex.Lock()
+				defer mutex.Unlock()
+				mountsByPID[pid] = mounts
+				return nil
+			})
+		}
+		return group.Wait()
+	})
 }
 
 // blockedPIDs has the processes for which a call of readUsedMounts has timed out and not yet returned, so that each blocks only one thread.

@@ -125,11 +125,17 @@ func runCheck(check func(namespaces []*namespace) error) error {
 		batch := queue
 		queue = nil
 		queueMutex.Unlock()
-		namespaces, err := listNamespaces()
-		for _, r := range batch {
-			if r.isDone, r.err = true, err; err == nil {
-				r.err = r.check(namespaces)
+		err := runCompleteScan(func() error {
+			namespaces, err := listNamespaces()
+			for _, r := range batch {
+				if r.isDone = true; err == nil {
+					r.err = r.check(namespaces)
+				}
 			}
+			return err
+		})
+		for _, r := range batch {
+			r.err = cmp.Or(r.err, err)
 		}
 	}
 	return own.err

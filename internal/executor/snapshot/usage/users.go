@@ -82,7 +82,7 @@ func listLinks(prefix string) []string {
 // listWritableMappings never returns nil.
 func listWritableMappings(threadID string) []*reference {
 	references := []*reference{}
-	mappings, _ := os.ReadFile("/proc/" + threadID + "/maps")
+	mappings, _ := readProcFile("/proc/" + threadID + "/maps")
 	for line := range bytes.Lines(mappings) {
 		start := bytes.IndexByte(line, '/')
 		if start < 0 || !bytes.Contains(line[:start], []byte("w-s ")) && !bytes.Contains(line[:start], []byte("wxs ")) {
@@ -103,17 +103,19 @@ func listWritableMappings(threadID string) []*reference {
 }
 
 // ListMappedNames returns the last name of each file that a visible process has mapped for writing, with its inode numbers.
-func ListMappedNames() map[string][]uint64 {
+func ListMappedNames() (map[string][]uint64, error) {
 	names := map[string][]uint64{}
-	for _, pid := range listProcessIDs() {
-		if threadIDs := listDistinctThreads(pid); len(threadIDs) > 0 { // All threads have the same mappings.
-			for _, mapping := range listWritableMappings(threadIDs[0]) {
-				name := filepath.Base(mapping.path)
-				names[name] = append(names[name], mapping.inode.number)
+	return names, runCompleteScan(func() error {
+		for _, pid := range listProcessIDs() {
+			if threadIDs := listDistinctThreads(pid); len(threadIDs) > 0 { // All threads have the same mappings.
+				for _, mapping := range listWritableMappings(threadIDs[0]) {
+					name := filepath.Base(mapping.path)
+					names[name] = append(names[name], mapping.inode.number)
+				}
 			}
 		}
-	}
-	return names
+		return nil
+	})
 }
 
 // isBelowDirectory reports whether r is the directory that has name in parent, or lies below it, wherever r's namespace shows parent.
@@ -132,6 +134,7 @@ func (r *reference) isFileAt(parent int, relativePath string) bool {
 	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
 	descriptor, err := unix.Openat2(parent, relativePath, &how)
 	if err != nil {
+		recordReadError(err)
 		return false
 	}
 	own, err := statInode(descriptor, "")
@@ -168,6 +171,7 @@ func addInodeNumbers(numbers map[uint64]bool, parent int, name string, target de
 	}
 	descriptor, err := unix.Openat(parent, name, unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
+		recordReadError(err)
 		return
 	}
 	directory := os.NewFile(uintptr(descriptor), name)
