@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -73,7 +74,7 @@ func (a *app) newBackupListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			namesByCell, err := backup.List(ctx, store)
+			wholeNames, namesByCell, err := backup.List(ctx, store)
 			if err != nil {
 				return err
 			}
@@ -81,10 +82,12 @@ func (a *app) newBackupListCommand() *cobra.Command {
 			for cell, names := range namesByCell {
 				cells = append(cells, cellBackups{cell, names})
 			}
-			return a.printResult(map[string]any{"backups": cells[0].Backups, "cells": cells}, func(out *textWriter) {
+			return a.printResult(map[string]any{"backups": wholeNames, "cells": cells}, func(out *textWriter) {
 				for _, cell := range cells {
 					for _, name := range cell.Backups {
-						if len(cells) > 1 {
+						if !slices.Contains(wholeNames, name) {
+							name += fmt.Sprintf(" (cell %d; another cell lacks it)", cell.Cell)
+						} else if len(cells) > 1 {
 							name += fmt.Sprintf(" (cell %d)", cell.Cell)
 						}
 						out.printLine("%s", name)

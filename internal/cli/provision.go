@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -103,6 +104,9 @@ snapws cluster init --dir ca --cell 1 \
 			nextStep := "Copy each directory to its node, run 'snapws cluster bootstrap' there once, and start the node."
 			if cell != nil && *cell > 0 {
 				nextStep += " Then run 'snapws cluster add-cell' on one."
+			}
+			if names := authority.RevokedNames; len(names) > 0 {
+				nextStep += fmt.Sprintf(" The nodes revoke the names in their file 'revoked', whose directories were deleted from nodes/: %s.", strings.Join(names, " "))
 			}
 			return a.issueIdentities(authority, subjects, flags.validity, nextStep)
 		})

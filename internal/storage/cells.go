@@ -253,34 +253,23 @@ func (s *service) shareRevocations(ctx context.Context, cell *cellclient.Cell) e
 	if err := errors.Join(err, ownErr); err != nil {
 		return err
 	}
-	revokeMissing := func(submit func(context.Context, *pb.Command) (*pb.Result, error), revokedNames, names []string) error {
-		for _, name := range names {
-			if _, isRevoked := slices.BinarySearch(revokedNames, name); isRevoked {
-				continue
-			}
-			_, err := submit(ctx, &pb.Command{Operation: &pb.Command_RevokeIdentity{RevokeIdentity: &pb.RevokeIdentity{Name: name}}})
-			if err != nil && !apierror.HasCode(err, apierror.InvalidArgument) { // A cell does not revoke its own members.
-				return err
-			}
-		}
-		return nil
-	}
 	names := status.GetRevokedNames()
-	return errors.Join(revokeMissing(cell.Storage.Submit, names, own.names), revokeMissing(s.replica.Submit, own.names, names))
+	return errors.Join(revokeMissing(ctx, cell.Storage.Submit, names, own.names), revokeMissing(ctx, s.replica.Submit, own.names, names))
 }
 
-// spanningProcedures return what an executor that knows only cell 0 would report as the whole.
+// spanningProcedures return what a build that knows only cell 0 would report as the whole.
 var spanningProcedures = []string{
 	pbconnect.StorageServiceListWorkspacesProcedure, pbconnect.StorageServiceListUsageProcedure, pbconnect.StorageServiceListOpenMountsProcedure,
 	pbconnect.StorageServiceListContendedPathsProcedure, pbconnect.StorageServiceCollectProcedure, pbconnect.StorageServiceVerifyProcedure,
-	pbconnect.StorageServicePlanPurgeProcedure,
+	pbconnect.StorageServicePlanPurgeProcedure, pbconnect.BackupServiceHoldPacksProcedure, pbconnect.BackupServiceReadStateProcedure,
 }
 
 // refuseSingleCellBuilds keeps spanningProcedures from the builds that predate cells, once there are several.
 func (s *service) refuseSingleCellBuilds(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if transport.GetSupportedVersion(request) < format.StateVersion4 && len(s.listOtherCells()) > 0 && slices.Contains(spanningProcedures, request.URL.Path) {
-			transport.WriteError(writer, request, apierror.New(apierror.InvalidArgument, "this call covers several cells, and the executor knows only one: upgrade it"))
+		isOneOfSeveral := s.cells == nil || len(s.cells.List()) > 1
+		if transport.GetSupportedVersion(request) < format.StateVersion4 && isOneOfSeveral && slices.Contains(spanningProcedures, request.URL.Path) {
+			transport.WriteError(writer, request, apierror.New(apierror.InvalidArgument, "this call covers several cells, and its sender knows only one: upgrade it"))
 			return
 		}
 		next.ServeHTTP(writer, request)

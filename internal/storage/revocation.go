@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,6 +52,38 @@ func (s *service) watchRevocations(ctx context.Context) error {
 		case <-ticks:
 		}
 	}
+}
+
+// revokeMissing submits a revocation for each of names that the sorted revokedNames lack.
+func revokeMissing(ctx context.Context, submit func(context.Context, *pb.Command) (*pb.Result, error), revokedNames, names []string) error {
+	for _, name := range names {
+		if _, isRevoked := slices.BinarySearch(revokedNames, name); isRevoked {
+			continue
+		}
+		_, err := submit(ctx, &pb.Command{Operation: &pb.Command_RevokeIdentity{RevokeIdentity: &pb.RevokeIdentity{Name: name}}})
+		if err != nil && !apierror.HasCode(err, apierror.InvalidArgument) { // A cell does not revoke its own members.
+			return err
+		}
+	}
+	return nil
+}
+
+// recordRevocations puts the names of identity.ReadRevokedNames in the state, from which executors and later members learn them.
+func (s *service) recordRevocations(ctx context.Context, names []string) error {
+	for ticks := time.Tick(revocationPollInterval); len(names) > 0; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
+		if !s.replica.Status().IsLeader {
+			continue
+		}
+		if list, err := s.readRevocations(0); err == nil && revokeMissing(ctx, s.replica.Submit, list.names, names) == nil {
+			break
+		}
+	}
+	return nil
 }
 
 // readRevocations leaves out the names unless one was added after knownIndex.

@@ -81,6 +81,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	client := cells.GetHome().Storage
+	revokedNames, err := identity.ReadRevokedNames(config.IdentityDirectory)
+	if err != nil {
+		return err
+	}
+	client.GetDenylist().Add(revokedNames...)
 	members := client.GetMembership().GetMembers()
 	index := slices.IndexFunc(members, func(member *pb.Member) bool { return member.GetName() == self.Name })
 	if index < 0 || self.Role != identity.Storage {
@@ -145,7 +150,7 @@ func Run(ctx context.Context, config Config) error {
 	mux.Handle(transport.RelayPattern, transport.NewRelay(httpClient, api.findRelayTarget))
 	mux.Handle("/consensus/", transport.RequireRole(identity.Storage, api.refuseOlderBuilds(local.Handler())))
 	path, handler = pbconnect.NewBackupServiceHandler(backupService{local, packs}, apierror.WithInterceptor())
-	mux.Handle(path, transport.RequireRole(identity.Storage, handler))
+	mux.Handle(path, transport.RequireRole(identity.Storage, api.refuseSingleCellBuilds(handler)))
 	mux.Handle(holders.Handler())
 	mux.Handle("/", packs.Handler())
 
@@ -155,6 +160,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return api.runCells(ctx) })
 	group.Go(func() error { return api.runLeaderTasks(ctx) })
 	group.Go(func() error { return api.runVersionGate(ctx) })
+	group.Go(func() error { return api.recordRevocations(ctx, revokedNames) })
 	group.Go(func() error { return api.runSettingsPoll(ctx) })
 	group.Go(func() error { return api.runKeyedSumUpgrade(ctx) })
 	group.Go(func() error { return api.runStateChecks(ctx) })

@@ -132,3 +132,59 @@ func TestBackupLocationWithoutACellIsNotIntact(t *testing.T) {
 	require.Equal(t, "cell 1: the location has no backup", report.Problems[0])
 	require.Contains(t, report.Problems[1], "cell 2: backup")
 }
+
+func TestPartialBackupIsNotListedAndPrunesNothing(t *testing.T) {
+	f := startCells(t, testcluster.Config{CellCount: 2, ExecutorCount: 1})
+	location, first := f.createBackup()
+	arguments := []string{"backup", "create", location, "--identity-dir", f.ListCell(0)[0].IdentityDirectory, "--keep"}
+	var listing struct{ Backups []string }
+	// The location takes no further record of cell 1.
+	records := filepath.Join(location, "cell-1", "backups")
+	require.NoError(t, os.Rename(records, records+".moved"))
+	require.NoError(t, os.WriteFile(records, nil, 0o600))
+	_, exitCode := f.RunCLI(f.Executors[0], append(arguments, "1")...)
+	require.NotZero(t, exitCode)
+	require.NoError(t, os.Remove(records))
+	require.NoError(t, os.Rename(records+".moved", records))
+	for _, command := range []string{"list", "verify"} {
+		f.runJSON(0, &listing, "backup", command, location)
+		require.Equal(t, []string{first}, listing.Backups)
+	}
+
+	var second struct{ Name string }
+	f.runJSON(0, &second, append(arguments, "2")...)
+	f.runJSON(0, &listing, "backup", "list", location)
+	require.Equal(t, []string{first, second.Name}, listing.Backups, "the partial backup does not count")
+
+	require.NoError(t, os.Remove(filepath.Join(location, "backups", first)))
+	require.NoError(t, os.Remove(filepath.Join(records, second.Name)))
+	f.runJSON(1, nil, "backup", "verify", location)
+}
+
+func TestRestoreRevokesTheIdentitiesThatTheOperatorHasDeleted(t *testing.T) {
+	f := startCells(t, testcluster.Config{CellCount: 1, ExecutorCount: 2})
+	f.Create("zero/a", "")
+	location, name := f.createBackup()
+	retired := f.Executors[1]
+	f.runJSON(0, nil, "cluster", "revoke", retired.Name, "--identity-dir", f.ListCell(0)[0].IdentityDirectory)
+	f.stopCell(0)
+	for _, executor := range f.Executors { // A development cluster keeps no copies of identities.
+		f.runJSON(0, nil, "cluster", "issue", "--dir", f.Dev.GetAuthorityDirectory(), "--zone", executor.Zone, executor.Name)
+	}
+	require.NoError(t, os.RemoveAll(filepath.Join(f.Dev.GetAuthorityDirectory(), "nodes", retired.Name)))
+
+	restored := f.FoundCell(0, location, name)[0]
+	f.moveToCellZero(f.Executors[0])
+	_, err := f.api.ReadLog(t.Context(), "zero/a", client.LogOptions{})
+	require.NoError(t, err)
+	retired.Stop()
+	membership, err := identity.ReadMembership(restored.IdentityDirectory)
+	require.NoError(t, err)
+	require.NoError(t, identity.WriteMembership(retired.IdentityDirectory, membership))
+	retired.Start()
+	testcluster.WaitUntil(t, "the revoked executor is refused", func() bool {
+		_, err = retired.Client.ReadLog(t.Context(), "zero/a", client.LogOptions{})
+		require.Error(t, err)
+		return client.GetCode(err) == client.ErrPermissionDenied
+	})
+}

@@ -39,4 +39,8 @@ func (f *fixture) checkSingleCellRelease(executor *node) {
 	f.runRelease(executor, 75, "fork", "base", "added/second")
 	_, err := executor.Client.ListWorkspaces(f.t.Context())
 	require.ErrorContains(f.t, err, "upgrade it")
+	for cell := range 2 {
+		output, exitCode := f.RunCLI(executor, "backup", "create", f.NewPath(), "--json", "--identity-dir", f.ListCell(cell)[0].IdentityDirectory)
+		require.NotZero(f.t, exitCode, output)
+	}
 }

@@ -61,8 +61,12 @@ type writer struct {
 	cluster    *storageclient.Client
 	packs      *packclient.Client
 	hold       *hold
+	// releaseHold follows the pruning of every cell.
+	releaseHold func()
 	// before is the location's content before the first snapshot.
 	before *inventory
+	// record is that of the published backup.
+	record *pb.BackupRecord
 
 	mutex sync.Mutex
 	// writtenSizes has the objects that this backup wrote.
@@ -85,7 +89,8 @@ func (w *writer) readMembership(ctx context.Context) error {
 }
 
 // Create backs up every cell of the deployment of the storage node self, one after the other and under one name.
-// If keepCount is positive, it then deletes older backups beyond that count. A cell that fails does not keep the others from their backups.
+// If keepCount is positive, it deletes older backups beyond that count once every cell has this one.
+// A cell that fails does not keep the others from their backups.
 func Create(ctx context.Context, self *identity.Identity, store objectstore.Store, keepCount int) (Summary, error) {
 	if self.Role != identity.Storage {
 		return Summary{}, apierror.New(apierror.PermissionDenied, "a backup requires the identity of a storage node, and %q has role %q", self.Name, self.Role)
@@ -98,10 +103,14 @@ func Create(ctx context.Context, self *identity.Identity, store objectstore.Stor
 	}
 	total := Summary{Name: newBackupName(), LostPacks: []string{}, DamagedPacks: []string{}}
 	var errs []error
+	var writers []*writer
 	for index, cells := 0, set.List(); index < len(cells); index++ {
 		w := &writer{name: total.Name, store: objectstore.SelectCell(store, index), httpClient: httpClient, writtenSizes: map[string]int64{}}
 		w.cluster, w.packs = cells[index].Storage, cells[index].Packs
-		summary, err := w.backUpCell(ctx, keepCount)
+		summary, err := w.backUpCell(ctx)
+		if writers = append(writers, w); w.releaseHold != nil {
+			defer w.releaseHold()
+		}
 		if index == 0 {
 			if total.LogIndex, cells = summary.LogIndex, set.List(); len(cells) > 1 && err == nil {
 				var current []*cellclient.Cell
@@ -116,13 +125,16 @@ func Create(ctx context.Context, self *identity.Identity, store objectstore.Stor
 		errs, total.ObjectCount, total.WrittenBytes = append(errs, err), total.ObjectCount+summary.ObjectCount, total.WrittenBytes+summary.WrittenBytes
 		total.LostPacks, total.DamagedPacks = append(total.LostPacks, summary.LostPacks...), append(total.DamagedPacks, summary.DamagedPacks...)
 	}
-	if err := errors.Join(errs...); err != nil {
+	if err = errors.Join(errs...); err == nil && keepCount > 0 {
+		err = pruneCells(ctx, writers, keepCount)
+	}
+	if err != nil {
 		return Summary{}, err
 	}
 	return total, nil
 }
 
-func (w *writer) backUpCell(ctx context.Context, keepCount int) (Summary, error) {
+func (w *writer) backUpCell(ctx context.Context) (Summary, error) {
 	if err := w.readMembership(ctx); err != nil {
 		return Summary{}, err
 	}
@@ -131,12 +143,9 @@ func (w *writer) backUpCell(ctx context.Context, keepCount int) (Summary, error)
 	if err != nil {
 		return Summary{}, err
 	}
-	defer release()
+	w.releaseHold = release
 	record, err := w.writeBackup(ctx, w.cluster.GetMembership().GetClusterId())
-	if err == nil && keepCount > 0 {
-		err = w.pruneBackups(ctx, record, keepCount)
-	}
-	if err = cmp.Or(context.Cause(ctx), err, w.hold.checkValid()); err != nil {
+	if w.record, err = record, cmp.Or(context.Cause(ctx), err, w.hold.checkValid()); err != nil {
 		return Summary{}, err
 	}
 	summary := Summary{

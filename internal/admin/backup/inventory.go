@@ -26,6 +26,24 @@ type inventory struct {
 	damagedRecords map[string]error
 	// sizes has the pages and packs, also unfinished ones, which no record uses.
 	sizes map[string]int64
+	// isPartial has the names of the records whose backup another cell lacks.
+	isPartial map[string]bool
+}
+
+// markPartialBackups sets isPartial in cells. A backup is whole if cell 0 has it, and so has each other cell that its record counts.
+func markPartialBackups(cells []*inventory) {
+	isWhole := map[string]bool{}
+	for _, record := range cells[0].records {
+		count := max(int(record.GetCellCount()), 1)
+		isWhole[record.GetName()] = count <= len(cells) &&
+			!slices.ContainsFunc(cells[:count], func(cell *inventory) bool { return !cell.hasBackup(record.GetName()) })
+	}
+	for _, cell := range cells {
+		cell.isPartial = map[string]bool{}
+		for _, record := range cell.records {
+			cell.isPartial[record.GetName()] = !isWhole[record.GetName()]
+		}
+	}
 }
 
 func listBackupNames(ctx context.Context, store objectstore.Store) (names []string, err error) {
@@ -100,6 +118,7 @@ func readCells(ctx context.Context, store objectstore.Store) (cells []*inventory
 		if err != nil {
 			return nil, err
 		} else if content.isEmpty() && len(cells) >= cellCount {
+			markPartialBackups(cells)
 			return cells, nil
 		}
 		for _, record := range content.records {
@@ -109,9 +128,12 @@ func readCells(ctx context.Context, store objectstore.Store) (cells []*inventory
 	}
 }
 
-// List returns the names of each cell's complete backups in store, oldest first. It includes cell 0 even if that has none.
-func List(ctx context.Context, store objectstore.Store) (namesByCell [][]string, _ error) {
+// List returns the names of the backups in store that every cell has, and those that each cell has, oldest first. It includes cell 0 even if that has none.
+func List(ctx context.Context, store objectstore.Store) (wholeNames []string, namesByCell [][]string, _ error) {
 	cells, err := readCells(ctx, store)
+	if err != nil {
+		return nil, nil, err
+	}
 	for _, content := range cells {
 		for _, err := range content.damagedRecords {
 			slog.Warn("a backup is not listed", "error", err)
@@ -122,7 +144,12 @@ func List(ctx context.Context, store objectstore.Store) (namesByCell [][]string,
 		}
 		namesByCell = append(namesByCell, names)
 	}
-	return namesByCell, err
+	return cells[0].removePartial(namesByCell[0]), namesByCell, nil
+}
+
+// removePartial returns a copy of names without those of partial backups.
+func (i *inventory) removePartial(names []string) []string {
+	return slices.DeleteFunc(append([]string{}, names...), func(name string) bool { return i.isPartial[name] })
 }
 
 func (i *inventory) isEmpty() bool { return len(i.records)+len(i.damagedRecords) == 0 }
@@ -162,7 +189,7 @@ func (i *inventory) listObsolete(current *pb.BackupRecord, keepCount int) (objec
 			objects = append(objects, recordKind+"/"+record.GetName())
 			continue
 		}
-		if record == current || isOwn && i.hasObjects(record) {
+		if record == current || isOwn && i.hasObjects(record) && !i.isPartial[record.GetName()] {
 			keepCount, hasLossFreeBackup = keepCount-1, hasLossFreeBackup || isLossFree
 		}
 		for _, object := range record.GetObjects() {

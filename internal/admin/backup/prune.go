@@ -10,6 +10,21 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
+// pruneCells follows a backup that every cell has. writers is by cell, and each still has its hold.
+func pruneCells(ctx context.Context, writers []*writer, keepCount int) error {
+	var cells []*inventory
+	for _, w := range writers {
+		cells = append(cells, w.before)
+	}
+	markPartialBackups(cells)
+	for _, w := range writers {
+		if err := cmp.Or(w.pruneBackups(ctx, w.record, keepCount), w.hold.checkValid()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // pruneBackups deletes the backups beyond keepCount, unless that would lose one that restores while current does not.
 func (w *writer) pruneBackups(ctx context.Context, current *pb.BackupRecord, keepCount int) error {
 	obsolete := w.before.listObsolete(current, keepCount)

@@ -128,7 +128,7 @@ func TestFlippedVersionOfARecordWithoutAChecksumIsDamage(t *testing.T) {
 	require.NoError(t, store.Put(t.Context(), recordKind+"/"+intact, []byte(`{"format_version": 1}`)))
 	for bit := range 8 {
 		require.NoError(t, store.Put(t.Context(), recordKind+"/"+other, append([]byte(`{"format_version": `), '1'^1<<bit, '}')))
-		names, err := List(t.Context(), store)
+		_, names, err := List(t.Context(), store)
 		require.NoError(t, err)
 		require.Equal(t, [][]string{{intact}}, names)
 	}
@@ -137,7 +137,7 @@ func TestFlippedVersionOfARecordWithoutAChecksumIsDamage(t *testing.T) {
 	newer, err := encodeRecord(&pb.BackupRecord{FormatVersion: formatVersion + 1})
 	require.NoError(t, err)
 	require.NoError(t, store.Put(t.Context(), recordKind+"/"+other, newer))
-	_, err = List(t.Context(), store)
+	_, _, err = List(t.Context(), store)
 	require.ErrorContains(t, err, "has format version 2")
 }
 
@@ -151,7 +151,7 @@ func TestBackupOfTheFirstReleaseCanFollowALaterReleasesBackup(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, store.Put(t.Context(), recordKind+"/"+expected[index], data))
 	}
-	names, err := List(t.Context(), store)
+	_, names, err := List(t.Context(), store)
 	require.NoError(t, err)
 	require.Equal(t, [][]string{expected}, names)
 }

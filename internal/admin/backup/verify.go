@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,13 +37,17 @@ type verifier struct {
 	// pagePacks has the packs that each page lists, and pageIndexes the log index that it holds.
 	pageIndexes map[string]uint64
 	pagePacks   map[string][]*pb.Pack
-	mutex       sync.Mutex
+	// pageCellCounts has the result of state.CountCells for each page.
+	pageCellCounts map[string]int
+	mutex          sync.Mutex
 	// verdicts has nil or the damage of each object that was read. Backups share objects.
 	verdicts map[string]error
 }
 
 func newVerifier(store objectstore.Store) *verifier {
-	return &verifier{store: store, pageIndexes: map[string]uint64{}, pagePacks: map[string][]*pb.Pack{}, verdicts: map[string]error{}}
+	return &verifier{
+		store: store, pageIndexes: map[string]uint64{}, pagePacks: map[string][]*pb.Pack{}, pageCellCounts: map[string]int{}, verdicts: map[string]error{},
+	}
 }
 
 // Verify reads each object that a restore of any backup in store would read, and finds each chunk of each retained file in them.
@@ -51,7 +56,7 @@ func Verify(ctx context.Context, store objectstore.Store) (Report, error) {
 	cells, err := readCells(ctx, store)
 	if err != nil {
 		return Report{}, err
-	} else if cells[0].isEmpty() {
+	} else if len(cells) == 1 && cells[0].isEmpty() {
 		return Report{}, apierror.New(apierror.NotFound, noBackupMessage)
 	}
 	var total Report
@@ -67,6 +72,9 @@ func Verify(ctx context.Context, store objectstore.Store) (Report, error) {
 			total.Problems = append(total.Problems, fmt.Sprintf("cell %d: %s", cell, problem))
 		}
 		total.IsIntact, total.ObjectCount = total.IsIntact && report.IsIntact, total.ObjectCount+report.ObjectCount
+	}
+	if total.Backups = cells[0].removePartial(total.Backups); total.IsIntact && len(total.Backups) == 0 && len(cells) > 1 {
+		total.IsIntact, total.Problems = false, []string{"no backup has every cell"}
 	}
 	return total, nil
 }
@@ -116,6 +124,9 @@ func (v *verifier) verifyBackup(ctx context.Context, record *pb.BackupRecord) (p
 	layouts, stateIndex := map[string]pack.Layout{}, uint64(0)
 	for _, page := range objects {
 		stateIndex = max(stateIndex, v.pageIndexes[page])
+		if count := v.pageCellCounts[page]; count > max(int(record.GetCellCount()), 1) {
+			problems = append(problems, fmt.Sprintf("backup %q has only cell 0 of %d, because a release without cells made it", record.GetName(), count))
+		}
 		for _, listed := range v.pagePacks[page] {
 			source := proto.CloneOf(listed)
 			if object, isStored := locatePack(record, source); isStored {
@@ -176,17 +187,19 @@ func (v *verifier) checkPage(ctx context.Context, name string) error {
 	}
 	var records []*pb.Pack
 	var stateIndex uint64
+	var cellCount int
 	for _, row := range page.GetRows() {
 		record, rowIndex, err := state.InspectRow(row.GetKey(), row.GetValue())
 		if stateIndex = max(stateIndex, rowIndex); err == nil && record != nil {
 			record.Shards, records = nil, append(records, record)
 		}
-		if err != nil {
+		rowCellCount, countErr := state.CountCells(row.GetKey(), row.GetValue())
+		if cellCount, err = max(cellCount, rowCellCount), cmp.Or(err, countErr); err != nil {
 			return fmt.Errorf("object %s: %w", name, err)
 		}
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.pagePacks[name], v.pageIndexes[name] = records, stateIndex
+	v.pagePacks[name], v.pageIndexes[name], v.pageCellCounts[name] = records, stateIndex, cellCount
 	return nil
 }

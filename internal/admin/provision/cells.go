@@ -55,6 +55,11 @@ func (a *Authority) FoundCell(cell int, members []*pb.Member, backupName string)
 			return err
 		}
 	}
+	if backupName != "" {
+		if a.RevokedNames, err = a.listDeletedExecutors(); err != nil {
+			return err
+		}
+	}
 	membership.ClusterId = format.NewClusterID(a.ClusterID(), cell)
 	a.Cells = slices.Replace(a.Cells, cell, min(cell+1, len(a.Cells)), membership)
 	return a.saveCell(cell)

@@ -30,8 +30,10 @@ import (
 type Authority struct {
 	*identity.Authority
 	// Cells is by index.
-	Cells     []*pb.Membership
-	directory string
+	Cells []*pb.Membership
+	// RevokedNames is set by the FoundCell of a restore. IssueIdentity then gives them to the founders.
+	RevokedNames []string
+	directory    string
 }
 
 // CreateAuthority creates a new cluster's CA in directory. It assigns the founding members' IDs.
@@ -46,7 +48,7 @@ func CreateAuthority(directory string, members []*pb.Member, backupName string) 
 		return nil, err
 	}
 	membership.ClusterId = authority.ClusterID()
-	return &Authority{authority, []*pb.Membership{membership}, directory}, identity.WriteMembership(directory, membership)
+	return &Authority{Authority: authority, Cells: []*pb.Membership{membership}, directory: directory}, identity.WriteMembership(directory, membership)
 }
 
 func newFoundingMembership(cell int, members []*pb.Member, backupName string) (*pb.Membership, error) {
@@ -72,7 +74,7 @@ func LoadAuthority(directory string) (*Authority, error) {
 		return nil, err
 	}
 	cells, err := readCells(directory)
-	return &Authority{authority, cells, directory}, err
+	return &Authority{Authority: authority, Cells: cells, directory: directory}, err
 }
 
 func validateMember(member *pb.Member) error {
@@ -96,6 +98,14 @@ func (a *Authority) IssueIdentity(directory string, subject identity.Subject, va
 	}
 	if err := identity.WriteMembership(directory, buildNodeMembership(a.Cells[a.findCell(directory, subject)], directory, subject.Name)); err != nil {
 		return err
+	}
+	if err := a.recordExecutor(directory, subject); err != nil {
+		return err
+	}
+	if len(a.RevokedNames) > 0 {
+		if err := identity.WriteRevokedNames(directory, a.RevokedNames); err != nil {
+			return err
+		}
 	}
 	return a.WriteOtherCells(directory)
 }

@@ -5,10 +5,13 @@ package identity
 import (
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +28,8 @@ const (
 	// The certificate and its key share a file, so that one rename rotates both.
 	nodeFileName       = "node.pem"
 	membershipFileName = "members.json"
-	// membershipVersion is the format version of that file.
+	revokedFileName    = "revoked"
+	// membershipVersion is the format version of members.json.
 	membershipVersion = 1
 )
 
@@ -147,4 +151,18 @@ func WriteCell(directory string, membership *pb.Membership) error {
 		return err
 	}
 	return WriteMembership(cellDirectory, membership)
+}
+
+// WriteRevokedNames stores the names that the storage node in directory revokes, whatever its state says.
+func WriteRevokedNames(directory string, names []string) error {
+	return durable.WriteFile(filepath.Join(directory, revokedFileName), []byte(strings.Join(names, "\n")+"\n"), 0o644)
+}
+
+// ReadRevokedNames is the inverse of WriteRevokedNames. Without the file there are none.
+func ReadRevokedNames(directory string) ([]string, error) {
+	data, err := os.ReadFile(filepath.Join(directory, revokedFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return strings.Fields(string(data)), err
 }
