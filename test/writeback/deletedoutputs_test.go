@@ -51,7 +51,7 @@ func TestDeletedSourceDirectoryConflictsOnlyWithMovedOutputs(t *testing.T) {
 			if c.expected != nil {
 				require.Equal(t, c.expected, listConflictPaths(rebased.failRebase(mergeText)))
 				require.Equal(t, c.expected, listConflictPaths(committed.failCommit(text, client.ErrConflict)))
-				committed.rebase(chooseOurs("p"))
+				committed.rebase(client.RebaseOptions{Ours: []string{"p"}, Deletions: client.DeletionsKeep})
 			} else {
 				rebased.rebase(mergeText)
 			}

@@ -18,7 +18,7 @@ func TestExcludedEntriesDoNotCountAgainstTheLimit(t *testing.T) {
 	r := newWorkspace(t, cluster, "seq 3 > deleted").setRules(moveRules).mount(0, "mkdir old; seq -f old/%g 1001 | xargs touch; echo 1 > added")
 	r.commit(plain)
 	r.execute("mv added old/added").failCommit(plain, client.ErrInvalidArgument)
-	r.execute("rm deleted old/added").commit(plain)
+	r.execute("rm deleted old/added").commit(client.CommitOptions{Omit: []string{"added"}})
 }
 
 var excludedTargetPattern = regexp.MustCompile(`was moved to the excluded path "([^"]*)"`)
@@ -115,7 +115,7 @@ func TestGapInTheRenameRecordRefusesUntilTheNextCommit(t *testing.T) {
 	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
 		cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, Backend: backend})
 		w := newWorkspace(t, cluster, "mkdir build; echo 1 | tee a b c d e f").setRules(moveRules)
-		excluded, resumed := w.mount(0, "mkdir old; mv a old"), w.mount(0, "mv b b.bak")
+		excluded, resumed := w.mount(0, "mkdir old; mv a old; echo 2 >> old/a"), w.mount(0, "mv b b.bak")
 		regenerable, deleted := w.mount(0, "sed -i s/1/2/ c; mv c build"), w.mount(0, "rm d")
 		omitted := w.mount(0, "mkdir dist; echo 1 > dist/output")
 		w.change("echo 1 > other")
@@ -135,6 +135,6 @@ func TestGapInTheRenameRecordRefusesUntilTheNextCommit(t *testing.T) {
 		require.Contains(t, regenerable.failCommit(text, client.ErrConflict).Message, "--omit .")
 		require.Contains(t, regenerable.failCommit(plain, client.ErrConflict).Message, "--omit .")
 		regenerable.commit(client.CommitOptions{Save: []string{"build/c"}})
-		require.Equal(t, files{"old/a": "1\n", "b": "1\n", "build/c": "2\n", "f": "1\n", "other": "1\n"}, w.readHead())
+		require.Equal(t, files{"old/a": "1\n2\n", "b": "1\n", "build/c": "2\n", "f": "1\n", "other": "1\n"}, w.readHead())
 	})
 }

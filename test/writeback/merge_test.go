@@ -29,7 +29,7 @@ var mergeCases = []struct {
 	{name: "appends as text", base: "echo 1 > a", theirs: "echo 2 >> a", ours: "echo 3 >> a", options: mergeText, conflicts: []string{"a"}},
 	{name: "equal appends", base: "echo 1 > a", theirs: "echo 2 >> a", ours: "echo 2 >> a", options: mergeUnion, expected: files{"a": "1\n2\n2\n"}},
 	{name: "both create", theirs: "mkdir d; echo 1 > d/a", ours: "mkdir d; echo 2 > d/a", options: mergeUnion, expected: files{"d/a": "1\n2\n"}},
-	{name: "both delete", base: "mkdir d; echo 1 > d/a", theirs: "rm -r d", ours: "rm -r d; echo 1 > b", options: mergeText, expected: files{"b": "1\n"}},
+	{name: "both delete", base: "mkdir d; echo 1 > d/a", theirs: "rm -r d", ours: "rm -r d; echo 1 > b", options: mergeText, conflicts: []string{"d/a"}},
 	{name: "binary", base: `printf '\0a\nb\nc\n' > a`, theirs: `printf '\0A\nb\nc\n' > a`,
 		ours: `printf '\0a\nb\nC\n' > a`, options: mergeUnion, conflicts: []string{"a"}},
 	{name: "mode and binary content", base: `printf '\0a' > a`, theirs: `printf '\0b' > a`,

@@ -39,16 +39,16 @@ var contentCases = []struct {
 
 	{name: "moves to different names", flag: client.MergeText, base: "echo 1 > a", ours: "mv a b", theirs: "mv a c", conflicts: []string{"a"}},
 	{name: "moves of an empty file", flag: client.MergeUnion, base: "touch a", ours: "mv a b", theirs: "mv a c", conflicts: []string{"a"}},
-	{name: "our move of a deleted file", flag: client.MergeText, base: "echo 1 > a", ours: "mv a b", theirs: "rm a", expected: files{"b": "1\n"}},
-	{name: "their move of a deleted file", flag: client.MergeUnion, base: "echo 1 > a", ours: "rm a", theirs: "mv a b", expected: files{"b": "1\n"}},
+	{name: "our move of a deleted file", flag: client.MergeText, base: "echo 1 > a", ours: "mv a b", theirs: "rm a", conflicts: []string{"a"}},
+	{name: "their move of a deleted file", flag: client.MergeUnion, base: "echo 1 > a", ours: "rm a", theirs: "mv a b", conflicts: []string{"a"}},
 	{name: "moves of a link", flag: client.MergeText, base: "ln -s x a", ours: "mv a b", theirs: "mv a c", conflicts: []string{"a"}},
 	{name: "moves of a directory", flag: client.MergeText, base: "mkdir d; echo 1 > d/a", ours: "mv d e", theirs: "mv d f", conflicts: []string{"d/a"}},
-	{name: "same move as union", flag: client.MergeUnion, base: "echo 1 > a", ours: "mv a b", theirs: "mv a b", expected: files{"b": "1\n"}},
+	{name: "same move as union", flag: client.MergeUnion, base: "echo 1 > a", ours: "mv a b", theirs: "mv a b", conflicts: []string{"a"}},
 	{name: "same move of a directory", flag: client.MergeText, base: `mkdir d; printf '\0' > d/a; touch d/b`, ours: "mv d e; touch x", theirs: "mv d e; touch y",
-		expected: files{"e/a": "\x00", "e/b": "", "x": "", "y": ""}},
-	{name: "same move over a file", flag: client.MergeText, base: "echo 1 > a; echo 2 > b", ours: "mv a b", theirs: "mv a b", expected: files{"b": "1\n"}},
+		conflicts: []string{"d/a", "d/b"}},
+	{name: "same move over a file", flag: client.MergeText, base: "echo 1 > a; echo 2 > b", ours: "mv a b", theirs: "mv a b", conflicts: []string{"a"}},
 	{name: "same move and our edit", flag: client.MergeUnion, base: "echo 1 > b", ours: "mv b a; echo 2 >> a", theirs: "mv b a", conflicts: []string{"b"}},
-	{name: "same move and their edit", flag: client.MergeText, base: "echo 1 > a", ours: "mv a b", theirs: "mv a b; echo 2 >> b", conflicts: []string{"b"}},
+	{name: "same move and their edit", flag: client.MergeText, base: "echo 1 > a", ours: "mv a b", theirs: "mv a b; echo 2 >> b", conflicts: []string{"a", "b"}},
 	{name: "same move and two edits", flag: client.MergeUnion, base: "echo 1 > a",
 		ours: "mv a b; echo 2 >> b", theirs: "mv a b; echo 3 >> b", conflicts: []string{"a"}},
 
@@ -102,6 +102,14 @@ func TestMergeIsRightOrConflicts(t *testing.T) {
 				r.rebase(options)
 				require.Equal(t, files{name: "1\n"}, r.readFiles())
 			}
+		})
+
+		t.Run("a choice for the sources merges equal moves", func(t *testing.T) {
+			w := newWorkspace(t, cluster, `mkdir d; printf '\0' > d/a; echo 1 | tee d/b > a; echo 2 > b`)
+			r := w.mount(0, "mv d e; mv a b; touch x")
+			w.change("mv d e; mv a b; touch y")
+			r.rebase(client.RebaseOptions{Merge: client.MergeUnion, Theirs: []string{"a", "d"}})
+			require.Equal(t, files{"b": "1\n", "e/a": "\x00", "e/b": "1\n", "x": "", "y": ""}, r.readFiles())
 		})
 
 		t.Run("a run merges by a rule and keeps its request ID", func(t *testing.T) {

@@ -49,7 +49,7 @@ func TestLinkedAndUpstreamDeletedFilesDoNotCountAgainstTheSizeLimit(t *testing.T
 	_, err := executor.Client.Commit(t.Context(), other.Path, client.CommitOptions{})
 	require.NoError(t, err)
 	for range 2 {
-		_, err := executor.Client.Rebase(t.Context(), mount.Path, client.RebaseOptions{Merge: client.MergeText})
+		_, err := executor.Client.Rebase(t.Context(), mount.Path, client.RebaseOptions{Ours: []string{"moved"}})
 		require.NoError(t, err)
 		executor.Kill()
 		executor.Restart()

@@ -169,12 +169,14 @@ func TestOmittedMoveOfAnOutputKeepsItsSource(t *testing.T) {
 	})
 }
 
-func TestSameMoveOfADirectoryWithOutputsMerges(t *testing.T) {
+func TestSameMoveOfADirectoryConflictsOnlyOnItsSources(t *testing.T) {
 	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, `mkdir -p p/build; echo 1 > p/source; printf '\0' > p/build/output`).setRules(moveRules)
 		r := w.mount(0, "mv p q")
 		w.change("mv p q")
-		r.commit(text)
+		require.Equal(t, []string{"p/source"}, listConflictPaths(r.failCommit(text, client.ErrConflict)))
+		r.rebase(client.RebaseOptions{Merge: client.MergeText, Theirs: []string{"p/source"}})
+		r.commit(plain)
 		require.Equal(t, files{"q/source": "1\n", "q/build/output": "\x00"}, w.readHead())
 	})
 }
@@ -355,7 +357,7 @@ func (h *moveHistory) commit() {
 	h.r.commitSavingMoves(options, untracedTargets...)
 }
 
-func TestDeletedTargetOfAnExcludedMoveIsADeletion(t *testing.T) {
+func TestDeletedTargetOfAnExcludedMoveIsUnknown(t *testing.T) {
 	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const create = "mkdir -p d/e; echo 1 > d/e/a"
 		for script, target := range map[string]string{"rm old/e/a": "", "rm -r old/e": "", "touch old/e/b": "old/e/a", "mv old/e/a old/b": "old/b"} {
@@ -370,7 +372,8 @@ func TestDeletedTargetOfAnExcludedMoveIsADeletion(t *testing.T) {
 					require.Contains(t, r.failCommit(plain, client.ErrInvalidArgument).Message, `moved to the excluded path "`+target, script)
 					continue
 				}
-				r.commit(plain)
+				require.Contains(t, r.failCommit(plain, client.ErrInvalidArgument).Message, "--omit .", "the run may have compressed the file")
+				r.commit(client.CommitOptions{Omit: []string{"."}})
 				require.NotContains(t, w.readHead(), "d/e/a")
 			}
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -25,8 +24,8 @@ func TestMovesOfDifferentFilesToOneNameConflict(t *testing.T) {
 			w := newWorkspace(t, cluster, twoDrafts)
 			r := w.mount(0, c[0]+"; rm -r p")
 			w.change(c[1] + "; rm -r p")
-			require.Equal(t, []string{"a"}, listConflictPaths(r.failCommit(text, client.ErrConflict)), c)
-			require.Equal(t, []string{"a"}, listConflictPaths(r.failRebase(mergeText)), c)
+			require.Equal(t, []string{"a", "p/a", "p/b"}, listConflictPaths(r.failCommit(text, client.ErrConflict)), c)
+			require.Equal(t, []string{"a", "p/a", "p/b"}, listConflictPaths(r.failRebase(mergeText)), c)
 		}
 	})
 }
@@ -38,7 +37,7 @@ func TestSameMoveOfADirectoryConflictsWithEdits(t *testing.T) {
 			w := newWorkspace(t, cluster, twoDrafts)
 			r := w.mount(0, c[0])
 			w.change(c[1])
-			require.Equal(t, []string{"q/a", "q/b"}, listConflictPaths(r.failCommit(text, client.ErrConflict)), c)
+			require.Equal(t, []string{"p/a", "p/b", "q/a", "q/b"}, listConflictPaths(r.failCommit(text, client.ErrConflict)), c)
 			require.Equal(t, []string{"p/a", "p/b"}, listConflictPaths(r.failCommit(union, client.ErrConflict)), c)
 		}
 	})
@@ -47,13 +46,14 @@ func TestSameMoveOfADirectoryConflictsWithEdits(t *testing.T) {
 func TestMoveThatBothSidesEditedConflicts(t *testing.T) {
 	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, c := range []struct {
-			options                client.CommitOptions
-			upstreamEdit, conflict string
-		}{{union, "echo redacted > b.log", "a.log"}, {text, ": > b.log", "b.log"}} {
+			options      client.CommitOptions
+			upstreamEdit string
+			conflicts    []string
+		}{{union, "echo redacted > b.log", []string{"a.log"}}, {text, ": > b.log", []string{"a.log", "b.log"}}} {
 			w := newWorkspace(t, cluster, "echo secret > a.log")
 			r := w.mount(0, "mv a.log b.log; echo more >> b.log")
 			w.change("mv a.log b.log; " + c.upstreamEdit)
-			require.Equal(t, []string{c.conflict}, listConflictPaths(r.failCommit(c.options, client.ErrConflict)), c.upstreamEdit)
+			require.Equal(t, c.conflicts, listConflictPaths(r.failCommit(c.options, client.ErrConflict)), c.upstreamEdit)
 		}
 	})
 }
@@ -65,7 +65,10 @@ func TestCommitOfOneHalfOfAMoveRepeatsNoLine(t *testing.T) {
 		w.change("mv a.log b.log; echo 2 >> b.log")
 		options := union
 		for _, path := range []string{"b.log", "a.log"} {
-			options.Paths = []string{path}
+			if options.Paths = []string{path}; path == "a.log" {
+				r.failCommit(options, client.ErrInvalidArgument)
+				options.Omit = []string{"b.log"}
+			}
 			require.Equal(t, []string{"a.log"}, listConflictPaths(r.failCommit(options, client.ErrConflict)))
 		}
 		require.Equal(t, files{"b.log": "1\n2\n"}, w.readHead())
@@ -108,7 +111,7 @@ func TestMoveConflictsIfOnlyOneSideDeletedTheOtherSource(t *testing.T) {
 			w := newWorkspace(t, cluster, twoDrafts)
 			r := w.mount(0, c[0])
 			w.change(c[1])
-			require.Equal(t, []string{"final"}, listConflictPaths(r.failCommit(text, client.ErrConflict)), c)
+			require.Equal(t, []string{"final", "p/a"}, listConflictPaths(r.failCommit(text, client.ErrConflict)), c)
 		}
 	})
 }
@@ -134,19 +137,16 @@ func TestMergeOfAMoveRestoresNoDeletedLine(t *testing.T) {
 	})
 }
 
-func TestCommonMoveOrDeletionBlocksTheUnionOfNewFiles(t *testing.T) {
+func TestTaskIsConsumedOnceUnderAMergeRule(t *testing.T) {
 	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		for _, script := range []string{"mv todo done", "rm todo"} {
-			w := newWorkspace(t, cluster, "echo task > todo")
-			r := w.mount(0, script+"; echo own > memory.md")
-			w.change(script + "; echo upstream > memory.md")
-			expectedfailure.Run(t, "common-deletion-blocks-a-union", `^conflict on \["todo"\]$`, func() error {
-				if _, err := r.client.Commit(t.Context(), r.Path, union); err != nil {
-					return fmt.Errorf("conflict on %q", listConflictPaths(requireCode(t, err, client.ErrConflict)))
-				}
-				require.Equal(t, "upstream\nown\n", w.readHead()["memory.md"])
-				return nil
-			})
+		const move, deletion = "mv todo.md done.md", "rm todo.md"
+		for _, scripts := range [][2]string{{move, move}, {deletion, deletion}, {move, deletion}, {deletion, move}, {"mv todo.md a", move + "; date >> done.md"}} {
+			w := newWorkspace(t, cluster, "echo task > todo.md")
+			w.setMergeRules(client.MergeRule{Glob: "*.md", Mode: "union"})
+			r := w.mount(0, scripts[0]+"; echo own > result")
+			w.change(scripts[1])
+			require.Equal(t, []string{"todo.md"}, listConflictPaths(r.failCommit(plain, client.ErrConflict)), scripts)
+			require.Equal(t, []string{"todo.md"}, listConflictPaths(r.failRebase(client.RebaseOptions{})), scripts)
 		}
 	})
 }
@@ -157,8 +157,8 @@ func TestChoiceForACommonDeletionAllowsTheUnion(t *testing.T) {
 		r := w.mount(0, "rm todo empty __pycache__/a; echo own > memory.md")
 		w.change("rm todo empty __pycache__/a; echo upstream > memory.md")
 		require.Contains(t, r.failCommit(union, client.ErrConflict).Message, "--theirs")
-		require.Equal(t, []string{"todo"}, listConflictPaths(r.failRebase(client.RebaseOptions{Merge: client.MergeUnion})))
-		r.rebase(client.RebaseOptions{Merge: client.MergeUnion, Theirs: []string{"todo"}})
+		require.Equal(t, []string{"empty", "todo"}, listConflictPaths(r.failRebase(client.RebaseOptions{Merge: client.MergeUnion})))
+		r.rebase(client.RebaseOptions{Merge: client.MergeUnion, Theirs: []string{"empty", "todo"}})
 		r.commit(plain)
 		require.Equal(t, files{"memory.md": "upstream\nown\n", "__pycache__/": ""}, w.readHead())
 	})

@@ -85,7 +85,7 @@ func testOtherMovesToRegenerablePaths(t *testing.T, cluster *testcluster.Cluster
 		step                   func(*run)
 	}{
 		{"mv results build/rotated; echo new > results", "build/rotated", original, func(*run) {}},
-		{"cp results build; rm results", "build/results", "old\n", func(*run) {}},
+		{"cp results build; rm results", "build/results", original, func(*run) {}},
 		{"mv results build/final; seq 99 > build/final", "build/final", runShell(t, "/", "seq 99"), func(*run) {}},
 		{"mv index build/old", "build/old/a", "a\n", func(*run) {}},
 		{"echo 4 >> results; mv results build/results", "build/results", original + "4\n", func(*run) {}},

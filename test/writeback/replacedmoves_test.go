@@ -37,7 +37,7 @@ func TestOnlyMovedFilesAreSavedAtCoveredPaths(t *testing.T) {
 	for name, c := range map[string]struct{ script, expected string }{
 		"replaced by equal content":       {"sed -i s/nomatch/y/ r; mv r old/r", "old/r"},
 		"equal content and another name":  {"sed -i s/nomatch/y/ r; mv r old/z", "old/z"},
-		"copied and deleted":              {"cp r old/r; rm r", ""},
+		"copied and deleted":              {"cp r old/r; rm r", "old/r"},
 		"two similar files":               {replaceBoth + "mv r q old", "old/q old/r"},
 		"two similar files renamed":       {replaceBoth + "mv r old/a; mv q old/b", "old/a old/b"},
 		"two similar outputs":             {replaceBoth + "mv r q build", "build/q build/r"},
@@ -67,7 +67,7 @@ func TestOnlyMovedFilesAreSavedAtCoveredPaths(t *testing.T) {
 		"derived from an appended file":  {"echo x >> r; mv r old/z; (cat old/z; echo secret) > old/a", "old/z"},
 		"derived before a rename":        {"(cat r; echo secret) > old/r; cp r r.bak; sed -i 1d r; mv r s", ""},
 		"link to a restored file":        {"ln r old/r; ln r build/r; sed -i s/nomatch/y/ r", ""},
-		"namesakes of a deleted file":    {"for d in a b c; do mkdir old/$d; cp r old/$d; done; rm r", ""},
+		"namesakes of a deleted file":    {"for d in a b c; do mkdir old/$d; cp r old/$d; done; rm r", "old/a/r old/b/r old/c/r"},
 		"copy of a copied file":          {"cp r s; cp r old/r; rm r", ""},
 		"output rebuilt alike":           {"mv build/output build/previous; echo 1 | tee build/output > n", "build/previous"},
 	} {

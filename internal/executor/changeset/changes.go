@@ -57,6 +57,16 @@ func (l List) Find(path string) (Change, bool) {
 	return l[index].Expand(), true
 }
 
+// ListDeletedPaths returns the files and links that the changes remove, in path order.
+func (l List) ListDeletedPaths() (paths []string) {
+	for c := range l.All() {
+		if isFileOrLink(c.Before) && c.After.Kind != c.Before.Kind {
+			paths = append(paths, c.Before.Path)
+		}
+	}
+	return paths
+}
+
 // HasFileOrLink reports whether either entry is one.
 func (c Change) HasFileOrLink() bool {
 	return c.Before.Exists() && c.Before.Kind != manifest.Directory || c.After.Exists() && c.After.Kind != manifest.Directory

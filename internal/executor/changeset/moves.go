@@ -30,7 +30,7 @@ type Baseline struct {
 // Moves are the recorded moves of a baseline's files and symbolic links, sorted by source. An empty source or target is unknown.
 type Moves []renames.Move
 
-// FindMoves returns the moves that lead from baseline to capture. It compares no content.
+// FindMoves returns the moves that lead from baseline to capture: those of the record, those that inodes prove, and copies of deleted sources.
 func FindMoves(ctx context.Context, baseline Baseline, capture *snapshot.Capture) (Moves, error) {
 	// A path's renames matter if it is among changedPaths, or if movedSources has the sources of a file that was moved there.
 	var changedPaths []string
@@ -86,12 +86,8 @@ func FindMoves(ctx context.Context, baseline Baseline, capture *snapshot.Capture
 			moves = append(moves, renames.Move{Source: string(move.GetSource()), Target: string(move.GetTarget()), IsOverwritten: move.GetIsOverwritten()})
 		}
 	}
-	moves = slices.DeleteFunc(append(moves, baseline.findRenamedInodes(capture, untracedSources)...), func(move renames.Move) bool {
-		if move.Target == "" {
-			return move.Source != "" && isOutput(move.Source)
-		}
-		return !mayHaveFile(capture, move.Target)
-	})
+	moves = baseline.removeMissingTargets(capture, append(moves, baseline.findRenamedInodes(capture, untracedSources)...))
+	moves = slices.DeleteFunc(moves, func(move renames.Move) bool { return move.Target == "" && move.Source != "" && isOutput(move.Source) })
 	// The record also has the renames of a directory or whiteout at a source. Only a later file that still exists has overwritten it.
 	hasLaterFile := map[string]bool{}
 	for _, move := range moves {
@@ -105,10 +101,31 @@ func FindMoves(ctx context.Context, baseline Baseline, capture *snapshot.Capture
 			moves[index] = renames.Move{} // No refusal will name the source, so one entry stands for all.
 		}
 	}
+	copies, err := baseline.findCopies(ctx, capture, hasLaterFile)
+	if err != nil {
+		return nil, err
+	}
+	moves = append(moves, copies...)
 	slices.SortStableFunc(moves, func(a, b renames.Move) int {
 		return cmp.Or(strings.Compare(a.Source, b.Source), strings.Compare(b.Target, a.Target))
 	})
 	return slices.Compact(moves), nil
+}
+
+// removeMissingTargets removes the moves whose target has no file. That of a removed source which has no other is unknown.
+func (b Baseline) removeMissingTargets(capture *snapshot.Capture, moves Moves) (existing Moves) {
+	hasTarget := map[string]bool{}
+	for _, move := range moves {
+		if move.Target == "" || mayHaveFile(capture, move.Target) {
+			existing, hasTarget[move.Source] = append(existing, move), true
+		}
+	}
+	for _, move := range moves {
+		if !hasTarget[move.Source] && isFileOrLink(b.Tree.Get(move.Source)) && b.isRemoved(capture, move.Source) {
+			existing, hasTarget[move.Source] = append(existing, renames.Move{Source: move.Source}), true
+		}
+	}
+	return existing
 }
 
 func isFileOrLink(entry manifest.Entry) bool {
@@ -132,7 +149,7 @@ func (b Baseline) isRemoved(capture *snapshot.Capture, path string) bool {
 	return !mayHaveFile(capture, path)
 }
 
-// findRenamedInodes returns the moves of sources to regenerable paths that their inodes prove. A cache directory needs no rule, and so has no rename record.
+// findRenamedInodes returns the moves of sources to regenerable or unselected paths that their inodes prove. A mount without rules has no rename record.
 func (b Baseline) findRenamedInodes(capture *snapshot.Capture, sources []string) (moves Moves) {
 	if len(sources) == 0 {
 		return nil
@@ -147,7 +164,7 @@ func (b Baseline) findRenamedInodes(capture *snapshot.Capture, sources []string)
 	})
 	hasSource := slices.ContainsFunc(sources, func(source string) bool { return !b.isOutput(source) })
 	for before, after := range manifest.Diff(b.Tree, capture.Tree) {
-		if after.Kind != manifest.File || !b.Outputs.IsRegenerable(after) {
+		if after.Kind != manifest.File || IsSelected(capture, after.Path) && !b.Outputs.IsRegenerable(after) {
 			continue
 		}
 		origin, sourcesByID := capture.FindFileOrigin(after.Path), getSourcesByID()

@@ -1,9 +1,13 @@
 package changeset
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/snapshot/renames"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -49,26 +53,66 @@ func (o Overrides) Contains(path string) bool {
 // IsAncestor reports whether a --save path lies below path.
 func (o Overrides) IsAncestor(path string) bool { return o.isAncestor[path] }
 
-// CheckExcludedMoves refuses a commit that would save only the deletion of a file that moved to an excluded path, unless overrides decide.
-// deletedPaths has the files and links that the commit removes, and excludedPaths the new paths that it leaves out. Both are sorted.
-func CheckExcludedMoves(moves Moves, deletedPaths, excludedPaths []string, overrides Overrides) error {
-	for _, move := range moves {
+// TargetInput is the argument of CheckMoveTargets.
+type TargetInput struct {
+	Moves   Moves
+	Outputs *Outputs
+	// Changes are those that remain after every filter, and ExcludedPaths the sorted new paths that the exclude rules leave out.
+	Changes       List
+	ExcludedPaths []string
+	Private       PrivateCheckouts
+	// Selection is nil unless the commit saves only some paths.
+	Selection snapshot.Selection
+	Overrides Overrides
+}
+
+// CheckMoveTargets refuses a commit that deletes a file and leaves out one of its targets, unless overrides decide.
+// A target that is among the changes is never optional. One whose content is saved already is returned, and must be a dependency.
+func CheckMoveTargets(input TargetInput) (dependencies []string, _ error) {
+	deletedPaths, overrides := input.Changes.ListDeletedPaths(), input.Overrides
+	for _, move := range input.Moves {
 		isDeleted := containsSorted(deletedPaths, move.Source) || move.Source == "" && len(deletedPaths) > 0
-		if !isDeleted || move.Target == "" || move.IsOverwritten || overrides.isDecided(move.Target) || overrides.isOmitted(move.Source) {
+		if !isDeleted || move.Target == "" || move.IsOverwritten || overrides.isOmitted(move.Target) || overrides.isOmitted(move.Source) {
 			continue
 		}
-		for path := range manifest.Ancestors(move.Target + "/") {
-			if containsSorted(excludedPaths, path) {
-				return apierror.New(apierror.InvalidArgument, "the saved file %q was moved to the excluded path %q, so only its deletion would be saved; "+
-					"nothing was committed: repeat the commit with --save %[2]q to keep the file, or with --omit %[2]q to delete it", move.Source, move.Target)
-			}
+		target := input.Outputs.own.Get(move.Target)
+		switch _, isWritten := input.Changes.Find(move.Target); {
+		case isWritten, input.Private.Reasons[move.Target] == ReasonPrivateCheckout: // The saved repository has the latter.
+		case input.isExcluded(move.Target) && !overrides.Contains(move.Target):
+			return nil, input.newTargetError(move, "the excluded path", fmt.Sprintf("--save %q", move.Target))
+		case !input.Outputs.IsSource(input.Outputs.saved.Get(move.Source)):
+		case target.Exists() && target.HasSameContent(input.Outputs.saved.Get(move.Target)):
+			dependencies = append(dependencies, move.Target)
+		case input.Selection != nil && !input.Selection.Contains(move.Target):
+			return nil, input.newTargetError(move, "the unselected path", "")
+		default:
+			return nil, apierror.New(apierror.InvalidArgument, "the saved file %q was moved to %q, which this commit skips, so only its deletion would be "+
+				"saved; nothing was committed: move the file to another path, or repeat the commit with --omit %[2]q to delete it", move.Source, move.Target)
 		}
 	}
-	if source, target, exists := FindUntracedDeletion(moves, deletedPaths, excludedPaths, overrides); exists {
-		return apierror.New(apierror.InvalidArgument, "the saved file %q is deleted, and the executor has not recorded whether it was moved to an excluded "+
+	if source, target, exists := FindUntracedDeletion(input.Moves, deletedPaths, input.ExcludedPaths, overrides); exists {
+		return nil, apierror.New(apierror.InvalidArgument, "the saved file %q is deleted, and the executor has not recorded whether it was moved to an excluded "+
 			"path such as %q; nothing was committed: repeat the commit with --omit . and with --save PATH for each moved file to keep", source, target)
 	}
-	return nil
+	return dependencies, nil
+}
+
+func (input TargetInput) isExcluded(target string) bool {
+	for path := range manifest.Ancestors(target + "/") {
+		if containsSorted(input.ExcludedPaths, path) {
+			return true
+		}
+	}
+	return false
+}
+
+// newTargetError names flags, with --path if the target needs that too.
+func (input TargetInput) newTargetError(move renames.Move, targetKind, flags string) error {
+	if input.Selection != nil && !input.Selection.Contains(move.Target) {
+		flags = strings.TrimSpace(fmt.Sprintf("%s --path %q", flags, move.Target))
+	}
+	return apierror.New(apierror.InvalidArgument, "the saved file %q was moved to %s %q, so only its deletion would be saved; "+
+		"nothing was committed: repeat the commit with %s to keep the file, or with --omit %[3]q to delete it", move.Source, targetKind, move.Target, flags)
 }
 
 // FindUntracedDeletion returns one of deletedPaths that may have moved anywhere, and one of possibleTargets, if overrides decide neither.

@@ -38,9 +38,9 @@ type Outputs struct {
 type outputClass struct {
 	// root is the outermost one at or above the path, or empty.
 	root string
-	// isCache marks the paths of the default rules and of cache directories, and isInstalled those of package directories.
-	isCache, isInstalled bool
-	isShared             bool
+	// isCache marks the paths of the default rules and of cache directories.
+	isCache  bool
+	isShared bool
 	// hasTrackedPath says that Git tracks something at or below root, and hasUnsavedTag that only the capture declares it.
 	hasTrackedPath, hasUnsavedTag bool
 }
@@ -137,7 +137,6 @@ func (o *Outputs) classifyPath(path string, isDirectory bool) outputClass {
 func (o *Outputs) applyRules(class outputClass, path string, isDirectory bool) outputClass {
 	match, isTagged := o.rules.MatchRegenerable(path, isDirectory), isDirectory && o.isTagged(path)
 	class.isCache = match == pathrules.MatchDefault || isTagged
-	class.isInstalled = class.isInstalled || isDirectory && o.rules.IsPackageDirectory(path)
 	if class.root != "" || match == pathrules.NoMatch && !isTagged {
 		return class
 	}

@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 
 	"github.com/quillfern/snapws/internal/executor/changeset"
@@ -8,12 +10,85 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// ResolveDeletions follows a rebase with choices and without conflicts. Content that a choice dropped may be the only copy
-// of a file that its side deleted, so decision keeps or restores those files. Without one they conflict.
-func (m *Merger) ResolveDeletions(decision pb.Deletions) {
+// ResolveDeletions follows a rebase without conflicts, and refuses or undoes each loss of a file that decision does not accept.
+// moves are those of the mount.
+func (m *Merger) ResolveDeletions(ctx context.Context, decision pb.Deletions, moves changeset.Moves) error {
 	if decision == pb.Deletions_DELETIONS_KEEP {
+		return nil
+	}
+	if m.hasChoices {
+		isRequiredUpstream, err := m.findDroppedUpstreamTargets(ctx)
+		if err != nil {
+			return err
+		}
+		m.resolveDroppedSides(decision, isRequiredUpstream)
+	}
+	m.resolveLostContent(decision, moves)
+	return nil
+}
+
+// findDroppedUpstreamTargets returns the regenerable files of the head that the result replaces, and that upstream wrote as more than outputs.
+func (m *Merger) findDroppedUpstreamTargets(ctx context.Context) (isRequired map[string]bool, _ error) {
+	var paths []string
+	for _, path := range sortKeys(m.Entries) {
+		if upstream := m.Head.Get(path); hasContent(upstream) && !upstream.HasSameContent(m.Saved.Get(path)) && m.Optional.IsRegenerable(upstream) {
+			paths = append(paths, path)
+		}
+	}
+	paths, err := m.ListRequiredUpstream(ctx, paths)
+	isRequired = map[string]bool{}
+	for _, path := range paths {
+		isRequired[path] = true
+	}
+	return isRequired, err
+}
+
+// resolveLostContent finds each saved source whose content both sides still have, and the result does not.
+// A side has it at the source's path, at a path that it wrote, or at the target of one of moves.
+func (m *Merger) resolveLostContent(decision pb.Deletions, moves changeset.Moves) {
+	result, sources := m.Head.Apply(m.ListEntries()), map[contentKey][]string{}
+	for before, after := range manifest.Diff(m.Saved, result) {
+		if key := getContentKey(before); hasContent(before) && key != getContentKey(after) && m.Merged[before.Path] == nil && m.Optional.IsSource(before) {
+			sources[key] = append(sources[key], before.Path)
+		}
+	}
+	if len(sources) == 0 {
 		return
 	}
+	ownCopies, headCopies, isRetained := map[contentKey]string{}, map[contentKey]string{}, map[contentKey]bool{}
+	addCopy := func(copies map[contentKey]string, entry manifest.Entry) {
+		if key := getContentKey(entry); sources[key] != nil {
+			copies[key] = entry.Path
+			isRetained[key] = isRetained[key] || m.Merged[entry.Path] != nil || getContentKey(result.Get(entry.Path)) == key
+		}
+	}
+	for _, after := range manifest.Diff(m.Saved, m.Own) {
+		addCopy(ownCopies, after)
+	}
+	for _, move := range moves {
+		addCopy(ownCopies, m.Own.Get(move.Target))
+	}
+	for _, after := range manifest.Diff(m.Saved, m.Head) {
+		addCopy(headCopies, after)
+	}
+	for key, paths := range sources {
+		for _, path := range paths {
+			isInOwn, isInHead := getContentKey(m.Own.Get(path)) == key, getContentKey(m.Head.Get(path)) == key
+			switch {
+			case isRetained[key], !isInOwn && ownCopies[key] == "", !isInHead && headCopies[key] == "":
+			case decision != pb.Deletions_DELETIONS_RESTORE:
+				m.Unresolved[path] = fmt.Sprintf("its content is at %q here and at %q upstream, and would be at no path",
+					cmp.Or(ownCopies[key], path), cmp.Or(headCopies[key], path))
+			case isInHead && m.restoreFile(path, m.Head), isInOwn && m.restoreFile(path, m.Own):
+			default:
+				m.Unresolved[path] = "it cannot be restored, because neither side has it at this path, or another entry is in the way; change a choice"
+			}
+		}
+	}
+}
+
+// resolveDroppedSides is for choices. Content that one dropped may be the only copy of a file that its side edited and deleted.
+func (m *Merger) resolveDroppedSides(decision pb.Deletions, isRequiredUpstream map[string]bool) {
 	result, isInResult := m.Head.Apply(m.ListEntries()), map[contentKey]bool{}
 	for before, after := range manifest.Diff(m.Saved, result) {
 		if key := getContentKey(after); key != getContentKey(before) {
@@ -22,8 +97,8 @@ func (m *Merger) ResolveDeletions(decision pb.Deletions) {
 	}
 	// isLost reports whether entry has content that no tool regenerates, and that the result has at no changed path.
 	isLost := func(entry manifest.Entry) bool {
-		return (entry.Size > 0 || entry.Kind == manifest.Symlink) && !isInResult[getContentKey(entry)] &&
-			(m.Optional.IsSource(entry) || m.Optional.IsRequired(entry.Path) && !changeset.IsInGitDirectory(entry.Path))
+		return hasContent(entry) && !isInResult[getContentKey(entry)] && !changeset.IsInGitDirectory(entry.Path) &&
+			(!m.Optional.IsRegenerable(entry) || m.Optional.IsRequired(entry.Path) || isRequiredUpstream[entry.Path])
 	}
 	for _, sides := range [][2]manifest.Tree{{m.Own, m.Head}, {m.Head, m.Own}} {
 		tree, other := sides[0], sides[1]

@@ -37,6 +37,8 @@ type Merger struct {
 	// choices, isReplayed and isPossibleTarget are those of a RebaseInput. mergeGroup adds the roots of groups to choices.
 	choices                      Choices
 	isReplayed, isPossibleTarget map[string]bool
+	// hasChoices says that the caller made one.
+	hasChoices bool
 	// isRecreated has the directories that resolveMissingParent restored for one path, which decides nothing for its siblings.
 	isRecreated map[string]bool
 	// isOverridden has the regenerable paths that upstream changed, and that the mount deleted with their directory.
@@ -46,7 +48,7 @@ type Merger struct {
 	// isDeletedTwice has the files of MergeChange that both sides deleted. getMoveSources fills moveSources.
 	isDeletedTwice map[string]bool
 	moveSources    map[contentKey][]manifest.Entry
-	// mergedPath is a file of which both sides changed the content, and that does not conflict.
+	// mergedPath is a file of which both sides changed the content, and that does not conflict, or empty.
 	mergedPath string
 }
 
@@ -85,6 +87,8 @@ func (m *Merger) MergeChange(ctx context.Context, c changeset.Change) error {
 		m.keepPossibleTarget(path)
 	case c.Group != nil:
 		m.Unresolved[path] = ReasonAtomic
+	case c.IsDeletedOnBothSides(upstream) && !m.Optional.IsRegenerable(c.Before):
+		m.Unresolved[path] = reasonDeletedTwice
 	case m.Rules.GetMergeMode(path, m.mode) == pathrules.MergeNone && !m.isRegenerable(path):
 		m.Unresolved[path] = m.explainMergeNone(path)
 	case c.Before.HasSameContent(upstream), c.After.Kind != manifest.File && c.After.HasSameContent(upstream):
@@ -110,8 +114,7 @@ func (m *Merger) MergeChange(ctx context.Context, c changeset.Change) error {
 // Finish resolves the conflicts between paths, once each change has its own result.
 func (m *Merger) Finish(ctx context.Context) error {
 	m.mergeStructure()
-	m.addUnselectedChanges()
-	m.checkCommonDeletions()
+	m.checkUnselectedDeletions()
 	return m.checkDeletedOutputs(ctx)
 }
 

@@ -25,7 +25,10 @@ const (
 	ReasonRevertedReplay = "this mount undid a replayed change of it"
 )
 
-const reasonRegenerable = "regenerable, and upstream changed it or deleted its directory"
+const (
+	reasonRegenerable  = "regenerable, and upstream changed it or deleted its directory"
+	reasonDeletedTwice = "deleted or moved on both sides, so both may have acted on it; if that does no harm, rebase with --theirs for it"
+)
 
 // A FileReader returns the content of a file of one version of the workspace.
 type FileReader func(context.Context, manifest.Entry) ([]byte, error)

@@ -70,6 +70,7 @@ type RebaseInput struct {
 func (m *Merger) Rebase(ctx context.Context, input RebaseInput) error {
 	m.choices, m.isReplayed, m.isPossibleTarget = Choices{}, input.IsReplayed, input.IsPossibleTarget
 	maps.Copy(m.choices, input.Choices)
+	m.hasChoices = len(input.Choices) > 0
 	isDecided, err := m.mergeGroups(ctx, input)
 	if err != nil {
 		return err

@@ -78,7 +78,7 @@ func rebaseFiles(t *testing.T, own, upstream files, choice Side, deletions pb.De
 	m := mount.NewMerger(pb.MergeMode_MERGE_MODE_UNION, upstream.toTree(), upstream.readFile)
 	require.NoError(t, m.Rebase(t.Context(), RebaseInput{Changes: slices.Values(changes), Choices: Choices{"": choice}}))
 	if len(m.Unresolved) == 0 && choice != Neither {
-		m.ResolveDeletions(deletions)
+		require.NoError(t, m.ResolveDeletions(t.Context(), deletions, nil))
 	}
 	if len(m.Unresolved) > 0 {
 		return m, nil

@@ -1,15 +1,13 @@
 package merge
 
 import (
-	"fmt"
-
 	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 // mergeStructure resolves the conflicts between moves, and between a path and its directory, after MergeChange has resolved those of single paths.
 func (m *Merger) mergeStructure() {
-	keptTargets := m.mergeMoves()
+	m.mergeMoves()
 	for _, path := range sortKeys(m.Entries) {
 		entry, ok := m.Entries[path]
 		if !ok {
@@ -25,11 +23,6 @@ func (m *Merger) mergeStructure() {
 					m.resolveSurvivor(descendant.Path, path)
 				}
 			}
-		}
-	}
-	for source, target := range keptTargets {
-		if !m.GetResult(target).Exists() {
-			m.Unresolved[source] = fmt.Sprintf("its choice keeps only the new name %q, which another choice drops", target)
 		}
 	}
 }

@@ -124,7 +124,7 @@ func (c *Classifier) classifyDirectory(target string) *directoryClass {
 	if target != "" {
 		parent, name := manifest.SplitPath(target)
 		directory.parent = c.classifyDirectory(parent)
-		directory.isInstalled = directory.parent.isInstalled || c.rules.IsPackageDirectory(target)
+		directory.isInstalled = directory.parent.isInstalled || c.rules.isPackageDirectory(target)
 		if directory.group = directory.parent.group; directory.group == nil {
 			directory.group = c.findGroup(directory.parent, name, true)
 		}

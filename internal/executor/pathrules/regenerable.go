@@ -56,9 +56,14 @@ func (r *Rules) MatchRegenerable(target string, isDirectory bool) RegenerableMat
 	return NoMatch
 }
 
-// IsPackageDirectory reports whether a package manager fills directory, and a rule matches it. Its files are consistent only with
+// IsInPackageDirectory reports whether target is at or below a directory with a name that package managers use.
+func IsInPackageDirectory(target string) bool {
+	return slices.ContainsFunc(strings.Split(target, "/"), func(name string) bool { return slices.Contains(packageDirectories, name) })
+}
+
+// isPackageDirectory reports whether a package manager fills directory, and a rule matches it. Its files are consistent only with
 // their packages, so none is a database of its own.
-func (r *Rules) IsPackageDirectory(directory string) bool {
+func (r *Rules) isPackageDirectory(directory string) bool {
 	return slices.Contains(packageDirectories, path.Base(directory)) && r.MatchRegenerable(directory, true) != NoMatch
 }
 

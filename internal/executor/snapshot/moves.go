@@ -1,14 +1,18 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
+	"os"
 	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/executor/snapshot/renames"
+	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
@@ -40,6 +44,72 @@ func (c *Capture) FindMoves(ctx context.Context, query renames.Query) ([]renames
 
 // TruncateRenames drops the record of what preceded the capture, once all of that is saved.
 func (c *Capture) TruncateRenames() { c.renames.Truncate(c.renamePosition) }
+
+// ListScannedFiles returns the files with an accepted size that may have another ID than the base's: all of a copy, and those of an upper directory.
+func (c *Capture) ListScannedFiles(isAcceptedSize func(int64) bool) (paths []string) {
+	c.root.visitDescendants("", manifest.File, func(path string, file *node) {
+		if isAcceptedSize(file.version.size) {
+			paths = append(paths, path)
+		}
+	})
+	return paths
+}
+
+// ListExcludedFiles returns the files with an accepted size that CaptureOptions.Exclude left out, outside the directories that isSkipped accepts.
+// It reads only those. One has no chunks if it cannot be read, or if its data is in an overlay's base.
+func (c *Capture) ListExcludedFiles(ctx context.Context, isAcceptedSize func(int64) bool, isSkipped func(path string) bool) (files []manifest.Entry, _ error) {
+	addFile := func(directory int, name, path string) {
+		var stat unix.Stat_t
+		if unix.Fstatat(directory, name, &stat, unix.AT_SYMLINK_NOFOLLOW) == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && isAcceptedSize(stat.Size) {
+			files = append(files, manifest.Entry{Path: path, Kind: manifest.File, Size: stat.Size, ModifiedNanos: convertToNanos(stat.Mtim)})
+		}
+	}
+	for _, skipped := range c.Skipped {
+		if skipped.Reason != ReasonExcluded || c.directory == nil || isSkipped(skipped.Path) {
+			continue
+		}
+		parentPath, name := manifest.SplitPath(skipped.Path)
+		parent, err := c.scanner.openPath(int(c.directory.Fd()), cmp.Or(parentPath, "."), unix.O_PATH|unix.O_DIRECTORY, c.scanner.resolveFlags)
+		if errno, _ := errors.AsType[unix.Errno](err); err != nil && c.scanner.isReplacementError(errno) {
+			continue
+		} else if err != nil {
+			return nil, NewPathError("open", parentPath, err)
+		}
+		addFile(parent, name, skipped.Path)
+		err = renames.WalkDirectories(parent, skipped.Path, func(directory int, path string, entries []os.DirEntry) error {
+			for _, entry := range entries {
+				addFile(directory, entry.Name(), manifest.JoinPath(path, entry.Name()))
+			}
+			return ctx.Err()
+		}, isSkipped)
+		if unix.Close(parent); err != nil {
+			return nil, err
+		}
+	}
+	for index := 0; index < len(files) && ctx.Err() == nil; index++ {
+		files[index].Chunks = c.hashExcludedFile(files[index])
+	}
+	return files, ctx.Err()
+}
+
+// hashExcludedFile returns the chunks of entry, or nil.
+func (c *Capture) hashExcludedFile(entry manifest.Entry) (hashes []chunk.Hash) {
+	c.inspectFile(entry.Path, func(file *os.File, _ *unix.Stat_t) {
+		if _, err := unix.Fgetxattr(int(file.Fd()), "trusted.overlay.metacopy", nil); c.scanner.IsUpper && err == nil {
+			return
+		}
+		buffer := make([]byte, min(entry.Size, chunk.MaxSize))
+		for remainingBytes := entry.Size; remainingBytes > 0; remainingBytes -= chunk.MaxSize {
+			data := buffer[:min(remainingBytes, chunk.MaxSize)]
+			if _, err := io.ReadFull(file, data); err != nil {
+				hashes = nil
+				return
+			}
+			hashes = append(hashes, chunk.ComputeHash(data))
+		}
+	})
+	return hashes
+}
 
 // MayHaveExcludedFile reports whether CaptureOptions.Exclude left out path, and the mount may have a file or link there.
 // A rename since the capture may have taken that file to a path which FindMoves has not returned.

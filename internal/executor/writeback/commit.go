@@ -47,6 +47,8 @@ type commit struct {
 	uploader      *upload.Uploader
 	attemptCount  uint32
 	optional      *changeset.OptionalChanges
+	// unchangedTargets are the targets of moves that have their saved content.
+	unchangedTargets []string
 	// scopes gives the reason for each precondition.
 	scopes              map[changeset.Scope]string
 	replacedDirectories []string

@@ -18,6 +18,11 @@ import (
 // releasedRetainedID is the directory ID by which release 9f07e9e marked the target of a move.
 const releasedRetainedID = 2
 
+// maxTargetScopeCount bounds the preconditions of unchanged targets. Beyond it, their directories stand for them.
+const maxTargetScopeCount = 1024
+
+const reasonUnchangedTarget = "it has the content of a file that this commit deletes, which may have moved there"
+
 const reasonUntracedMove = "regenerable files would be omitted, and the executor has not recorded whether one is a deleted file that was moved; " +
 	"repeat the commit with --omit . and with --save PATH for each moved file to keep"
 
@@ -46,7 +51,8 @@ func storeMoves(l *CommitState, moves changeset.Moves) error {
 	return l.update(mountstore.Update{State: state}, mountstore.Synced)
 }
 
-// checkMoves fills c.moves, and refuses a commit that would save only the deletion of a moved file.
+// checkMoves follows every filter of c.changes. It fills c.moves and c.unchangedTargets,
+// and refuses a commit that would save only the deletion of a moved file.
 func (c *commit) checkMoves(ctx context.Context) (err error) {
 	if c.sentPaths != nil {
 		return nil
@@ -57,7 +63,10 @@ func (c *commit) checkMoves(ctx context.Context) (err error) {
 	if c.moves, err = findMoves(ctx, c.CommitState, c.capture, c.outputs); err != nil || len(c.moves) == 0 {
 		return err
 	}
-	err = changeset.CheckExcludedMoves(c.moves, c.listDeletedPaths(), c.listExcludedPaths(), changeset.NewOverrides(c.request))
+	c.unchangedTargets, err = changeset.CheckMoveTargets(changeset.TargetInput{
+		Moves: c.moves, Outputs: c.outputs, Changes: c.changes, ExcludedPaths: c.listExcludedPaths(), Private: c.private,
+		Selection: c.capture.Selection, Overrides: changeset.NewOverrides(c.request),
+	})
 	if err != nil || !c.isPartial() {
 		return err
 	}
@@ -100,14 +109,18 @@ func (c *commit) isPossibleTarget(path string) bool {
 	return c.optional.SavesCacheFiles && c.outputs.IsPartlySavable(path)
 }
 
-// listDeletedPaths returns the files and links that the commit removes, in path order.
-func (c *commit) listDeletedPaths() (paths []string) {
-	for change := range c.changes.All() {
-		if change.Before.Exists() && change.Before.Kind != manifest.Directory && change.After.Kind != change.Before.Kind {
-			paths = append(paths, change.Before.Path)
+// addTargetScopes makes the unchanged targets dependencies, because their content replaces that of a deleted file.
+func (c *commit) addTargetScopes() {
+	paths := slices.Compact(slices.Sorted(slices.Values(c.unchangedTargets)))
+	for len(paths) > maxTargetScopeCount {
+		for index, path := range paths {
+			paths[index], _ = manifest.SplitPath(path)
 		}
+		paths = slices.Compact(slices.Sorted(slices.Values(paths)))
 	}
-	return paths
+	for _, path := range paths {
+		c.scopes[changeset.Scope{Path: path}] = reasonUnchangedTarget
+	}
 }
 
 // addMovePrecondition makes the commit conflict in place of an omission, if a regenerable file may be the unrecorded move of a deleted one.
@@ -121,7 +134,7 @@ func (c *commit) addMovePrecondition() {
 			outputPaths = append(outputPaths, change.After.Path)
 		}
 	}
-	if _, _, exists := changeset.FindUntracedDeletion(c.moves, c.listDeletedPaths(), outputPaths, changeset.NewOverrides(c.request)); exists {
+	if _, _, exists := changeset.FindUntracedDeletion(c.moves, c.changes.ListDeletedPaths(), outputPaths, changeset.NewOverrides(c.request)); exists {
 		c.scopes[changeset.Scope{}] = reasonUntracedMove
 		c.preconditions = append(c.preconditions, &pb.Precondition{BaseGeneration: uint64(c.GetShownGeneration())})
 	}

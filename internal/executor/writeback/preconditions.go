@@ -41,6 +41,7 @@ func (c *commit) addPreconditions(ctx context.Context) error {
 			c.addGroupScopes(group)
 		}
 	}
+	c.addTargetScopes()
 	c.replacedDirectories = c.findReplacedDirectories(c.capture, c.changes)
 	for _, covered := range required {
 		c.scopes[covered] = reasonRequired

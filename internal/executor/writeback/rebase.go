@@ -91,9 +91,11 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 	}
 	l.checkExcludedResults(m, changes, choices)
 	advice := ""
-	if len(m.Unresolved) == 0 && len(choices) > 0 {
+	if len(m.Unresolved) == 0 {
 		advice = deletionsAdvice
-		m.ResolveDeletions(request.GetDeletions())
+		if err := m.ResolveDeletions(ctx, request.GetDeletions(), moves); err != nil {
+			return nil, err
+		}
 	} else if request.GetMerge() == pb.MergeMode_MERGE_MODE_NONE {
 		advice = rebaseMergeAdvice
 	}

@@ -217,9 +217,9 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 	// Without the whole head, the paths that were not read are taken to be unchanged. Storage checks that.
 	tree := l.savedTree
 	for change := range l.changes.All() {
-		// Upstream may have moved a deleted file to any path, or any file onto a deleted output.
+		// Upstream may have moved any file onto a deleted output.
 		if path := change.After.Path; !change.After.Exists() && l.isStale(head, path) {
-			l.needsTree = l.needsTree || change.IsDeletedOnBothSides(head.entries[path].entry) || l.outputs.IsRegenerable(change.Before)
+			l.needsTree = l.needsTree || l.outputs.IsRegenerable(change.Before)
 		}
 	}
 	if l.capture.Selection != nil {

@@ -41,7 +41,7 @@ type listener struct {
 	fileSystems map[unix.Fsid]map[int][]*Record
 	// position counts the events and gaps of all Records.
 	position Position
-	// orphans has the events whose two directories were deleted before they were read. Each may belong to any Record of its file system.
+	// orphans has the events without a known owner, as after the deletion of their directories. Each may belong to any Record of its file system.
 	orphans []event
 }
 
@@ -65,20 +65,24 @@ func getInodeID(descriptor int) (inodeID, error) {
 }
 
 // findAncestor returns a descriptor of the nearest directory at or above directory that isMatch accepts, or -1. It takes ownership of directory.
-func findAncestor(directory int, isMatch func(descriptor int, id inodeID) bool) int {
-	for previousID := (inodeID{}); directory >= 0; {
+func findAncestor(directory int, isMatch func(descriptor int, id inodeID) bool) (int, error) {
+	for previousID := (inodeID{}); ; {
 		id, err := getInodeID(directory)
 		if err != nil || id == previousID {
 			unix.Close(directory)
-			break
+			return -1, err
 		} else if isMatch(directory, id) {
-			return directory
+			return directory, nil
 		}
-		parent, _ := unix.Openat2(directory, "..", &unix.OpenHow{Flags: pathFlags, Resolve: unix.RESOLVE_NO_XDEV}) // It is -1 at the root of a mount.
+		parent, err := unix.Openat2(directory, "..", &unix.OpenHow{Flags: pathFlags, Resolve: unix.RESOLVE_NO_XDEV})
 		unix.Close(directory)
+		if errors.Is(err, unix.EXDEV) { // directory is the root of a mount.
+			return -1, nil
+		} else if err != nil {
+			return -1, os.NewSyscallError("openat2", err)
+		}
 		directory, previousID = parent, id
 	}
-	return -1
 }
 
 func (l *listener) openGroup() error {
@@ -127,7 +131,10 @@ func (l *listener) addRecord(r *Record, isUpper bool) (err error) {
 	}
 	// Btrfs takes the mark only outside its subvolumes.
 	root, markErr := unix.Openat(r.root, ".", pathFlags, 0)
-	r.markedDirectory = findAncestor(root, func(directory int, _ inodeID) bool {
+	if markErr != nil {
+		return os.NewSyscallError("openat", markErr)
+	}
+	r.markedDirectory, _ = findAncestor(root, func(directory int, _ inodeID) bool {
 		markErr = unix.FanotifyMark(l.group, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, eventMask, directory, ".")
 		return markErr == nil
 	})
@@ -200,10 +207,10 @@ func (l *listener) readEvents() {
 		length, err = unix.Read(l.group, l.buffer[:])
 		for data := l.buffer[:max(length, 0)]; len(data) > 0; remainingCount-- {
 			eventLength := binary.NativeEndian.Uint32(data)
-			if binary.NativeEndian.Uint64(data[8:])&unix.FAN_Q_OVERFLOW != 0 {
+			if mask := binary.NativeEndian.Uint64(data[8:]); mask&unix.FAN_Q_OVERFLOW != 0 {
 				l.addGaps(math.MaxInt64)
 			} else {
-				l.dispatchEvent(parseEvent(data[unix.FAN_EVENT_METADATA_LEN:eventLength]))
+				l.dispatchEvent(parseEvent(mask, data[unix.FAN_EVENT_METADATA_LEN:eventLength]))
 			}
 			data = data[eventLength:]
 		}
@@ -224,7 +231,8 @@ func (l *listener) addGaps(position Position) {
 }
 
 // parseEvent decodes a sequence of struct fanotify_event_info_fid.
-func parseEvent(data []byte) (e event) {
+func parseEvent(mask uint64, data []byte) (e event) {
+	e.isDirectory = mask&unix.FAN_ONDIR != 0
 	for order := binary.NativeEndian; len(data) > 0; data = data[order.Uint16(data[2:]):] {
 		e.fileSystemID.Val = [2]int32{int32(order.Uint32(data[4:])), int32(order.Uint32(data[8:]))}
 		handleEnd := 20 + order.Uint32(data[12:])
@@ -251,11 +259,13 @@ func (l *listener) dispatchEvent(e event) {
 	}
 	isOrphan := len(l.fileSystems[e.fileSystemID]) > 0
 	for _, records := range l.fileSystems[e.fileSystemID] {
-		owner, exists := l.findOwner(records[0].root, e.from.directory)
-		if !exists {
-			owner, exists = l.findOwner(records[0].root, e.to.directory)
+		owner, isKnown := l.findOwner(records[0].root, e.from.directory)
+		if owner == nil && e.to.directory != e.from.directory { // A file can leave a mount, and return.
+			var isTargetKnown bool
+			owner, isTargetKnown = l.findOwner(records[0].root, e.to.directory)
+			isKnown = owner != nil || isKnown && isTargetKnown
 		}
-		if isOrphan = isOrphan && !exists; owner != nil && owner.mountID == records[0].mountID {
+		if isOrphan = isOrphan && !isKnown; owner != nil && owner.mountID == records[0].mountID {
 			owner.addEvent(e)
 		}
 	}
@@ -263,12 +273,12 @@ func (l *listener) dispatchEvent(e event) {
 		l.addGaps(l.orphans[maxEventCount/2].position)
 		l.orphans = slices.Delete(l.orphans, 0, maxEventCount/2)
 	}
-	if isOrphan {
+	if e.isOrphan = isOrphan; isOrphan {
 		l.orphans = append(l.orphans, e)
 	}
 }
 
-// openHandle returns -1 if the inode has no link.
+// openHandle returns -1 if the inode has no link, or cannot be opened. Ext4 gives ENOMEM while it reuses the number of a deleted one.
 func openHandle(mount int, file handle) int {
 	fileHandle := unix.NewFileHandle(int32(binary.NativeEndian.Uint32([]byte(file))), []byte(file[4:]))
 	descriptor, err := unix.OpenByHandleAt(mount, fileHandle, unix.O_PATH|unix.O_CLOEXEC)
@@ -283,12 +293,15 @@ func openHandle(mount int, file handle) int {
 	return descriptor
 }
 
-// findOwner returns the Record whose root is at or above directory, if any, and whether directory exists.
-func (l *listener) findOwner(mount int, directory handle) (owner *Record, exists bool) {
+// findOwner returns the Record whose root is at or above directory, if any. isKnown is false if directory is deleted, and after an error.
+func (l *listener) findOwner(mount int, directory handle) (owner *Record, isKnown bool) {
 	if directory == "" {
 		return nil, false
 	}
 	descriptor := openHandle(mount, directory)
+	if descriptor < 0 {
+		return nil, false
+	}
 	level := 0
 	isOwned := func(_ int, id inodeID) bool {
 		// An overlay moves a directory to work/work before it deletes it. The entries of work/work itself are its temporary files.
@@ -298,8 +311,9 @@ func (l *listener) findOwner(mount int, directory handle) (owner *Record, exists
 		level++
 		return owner != nil
 	}
-	if root := findAncestor(descriptor, isOwned); root >= 0 {
+	root, err := findAncestor(descriptor, isOwned)
+	if root >= 0 {
 		unix.Close(root)
 	}
-	return owner, descriptor >= 0
+	return owner, err == nil
 }

@@ -31,6 +31,8 @@ type event struct {
 	file         handle
 	fileSystemID unix.Fsid
 	position     Position
+	// isOrphan marks an event of listener.orphans.
+	isDirectory, isOrphan bool
 }
 
 // A Position orders the events and gaps of the process.
@@ -86,7 +88,7 @@ func (r *Record) AddDirectories() {
 	if r == nil || r.markedDirectory >= 0 {
 		return
 	}
-	if walkDirectories(r.root, "", func(directory int, _ string, _ []entry) error { r.AddDirectory(directory); return nil }, nil) != nil {
+	if WalkDirectories(r.root, "", func(directory int, _ string, _ []entry) error { r.AddDirectory(directory); return nil }, nil) != nil {
 		processListener.mutex.Lock()
 		defer processListener.mutex.Unlock()
 		r.gapEnd = math.MaxInt64

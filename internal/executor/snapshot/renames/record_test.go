@@ -1,6 +1,7 @@
 package renames
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -109,7 +110,7 @@ func checkRandomRenames(t *testing.T, random *rand.Rand, isPrivileged bool) {
 		if _, err := directory.Lstat(move.Target); err == nil {
 			require.Equal(t, currentPaths[move.Source], move.Target, move.Source)
 		}
-		require.True(t, move.Target != "" || r.markedDirectory < 0, "a mark of the file system sees every target")
+		require.True(t, move.Target != "" || r.markedDirectory < 0 || currentPaths[move.Source] == "", "a mark of the file system sees every target")
 	}
 	for source, current := range currentPaths {
 		isReported := slices.Contains(moves, Move{Source: source, Target: current}) || slices.Contains(moves, Move{Source: source})
@@ -165,4 +166,28 @@ func TestMoveOutOfADirectoryThatAnOverlayIsDeletingIsRecorded(t *testing.T) {
 	require.NoError(t, moveErr)
 	require.NoError(t, deleteErr)
 	require.Equal(t, []Move{{Source: "d/a", Target: "new"}}, findMoves(t, r, map[string]bool{"d": true}, "d/a"))
+}
+
+func TestRenamesThatEndWithoutAFileHaveAnUnknownTarget(t *testing.T) {
+	r, directory := startRecord(t, true, "todo/job", "doing/other", "retry/other", "converted", "deleted", "d/a")
+	processListener.mutex.Lock() // The kernel merges the last rename into the first, which is still queued.
+	var err error
+	for _, step := range [][2]string{{"todo", "doing"}, {"doing", "retry"}, {"retry", "todo"}, {"todo", "doing"}} {
+		err = errors.Join(err, directory.Rename(step[0]+"/job", step[1]+"/job"))
+	}
+	processListener.mutex.Unlock()
+	require.NoError(t, errors.Join(err, directory.Rename("converted", "b"), directory.Remove("b"), directory.Remove("deleted")))
+	require.NoError(t, errors.Join(directory.Rename("d", "e"), directory.RemoveAll("e")))
+	moves := findMoves(t, r, map[string]bool{"d": true}, "converted", "d/a", "deleted", "todo/job")
+	require.Equal(t, []Move{{Source: "converted"}, {Source: "d/a"}}, moves[:2])
+	require.Contains(t, [][]Move{{{Source: "todo/job"}}, {{Source: "todo/job", Target: "doing/job"}}}, moves[2:])
+}
+
+func TestFileThatLeavesAndReturnsIsFollowed(t *testing.T) {
+	r, directory := startRecord(t, true, "a")
+	outsidePath := filepath.Join(t.TempDir(), "a")
+	require.NoError(t, os.Rename(filepath.Join(directory.Name(), "a"), outsidePath))
+	require.Equal(t, []Move{{Source: "a"}}, findMoves(t, r, nil, "a"))
+	require.NoError(t, os.Rename(outsidePath, filepath.Join(directory.Name(), "b")))
+	require.Equal(t, []Move{{Source: "a", Target: "b"}}, findMoves(t, r, nil, "a"))
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -37,12 +38,15 @@ type chain struct {
 	origin, previous, current location
 	file                      handle
 	isOverwritten             bool
+	// first is the event that started the chain.
+	first *event
 	// path is that of current, or empty if it does not exist.
 	path        string
 	isDirectory bool
 }
 
 // FindMoves returns the moves of query.Sources below root, which is the Record's directory. After a gap, each source also has a Move without a Target.
+// So does one whose renames end without a file, because the kernel may have merged the last event, or the run may have converted the file.
 func (r *Record) FindMoves(ctx context.Context, root int, query Query) (moves []Move, _ error) {
 	events, hasGap := r.listEvents()
 	isSourceName := map[string]bool{}
@@ -51,7 +55,8 @@ func (r *Record) FindMoves(ctx context.Context, root int, query Query) (moves []
 			path, name = manifest.SplitPath(path)
 		}
 	}
-	t := tracer{Query: query, chainsByName: map[string][]*chain{}, directoryPaths: map[handle]string{}, directoryTargets: map[string][]string{}}
+	t := tracer{Query: query, chainsByName: map[string][]*chain{}, directoryPaths: map[handle]string{}, directoryTargets: map[string]directoryTargets{}}
+	t.isUpper = r != nil && r.workID != inodeID{}
 	chains := buildChains(events, isSourceName)
 	if err := t.resolveChains(ctx, root, chains); err != nil {
 		return nil, err
@@ -64,7 +69,8 @@ func (r *Record) FindMoves(ctx context.Context, root int, query Query) (moves []
 		t.chainsByName[key] = append(t.chainsByName[key], c)
 	}
 	for _, source := range query.Sources {
-		if moves = append(moves, t.listMoves(source, false)...); hasGap {
+		found, isRenamed := t.listMoves(source, false)
+		if moves = append(moves, found...); hasGap || isRenamed && len(found) == 0 {
 			moves = append(moves, Move{Source: source})
 		}
 	}
@@ -81,7 +87,7 @@ func buildChains(events []event, isSourceName map[string]bool) (chains []*chain)
 		return at
 	}
 	active, newestByOrigin := map[location][]*chain{}, map[location]*chain{}
-	for _, e := range events {
+	for index, e := range events {
 		from, to := getKey(e.from, e.file), getKey(e.to, e.file)
 		moved := slices.Concat(active[from], active[location{directory: e.file}])
 		delete(active, from)
@@ -90,7 +96,7 @@ func buildChains(events []event, isSourceName map[string]bool) (chains []*chain)
 			if previous := newestByOrigin[e.from]; previous != nil && previous.current != e.to {
 				previous.isOverwritten = true
 			}
-			newestByOrigin[e.from] = &chain{origin: e.from, current: e.from}
+			newestByOrigin[e.from] = &chain{origin: e.from, current: e.from, first: &events[index]}
 			moved = append(moved, newestByOrigin[e.from])
 		}
 		for _, c := range moved {
@@ -116,7 +122,14 @@ type tracer struct {
 	// directoryPaths has the current path of each existing directory that a chain names.
 	directoryPaths map[handle]string
 	// directoryTargets caches the results of listDirectoryTargets.
-	directoryTargets map[string][]string
+	directoryTargets map[string]directoryTargets
+	isUpper          bool
+}
+
+// directoryTargets are the results of listMoves for a directory.
+type directoryTargets struct {
+	paths     []string
+	isRenamed bool
 }
 
 // resolveChains fills directoryPaths and the paths of chains. Its memory does not grow with the number of files below root.
@@ -157,7 +170,7 @@ func (t *tracer) resolveChains(ctx context.Context, root int, chains []*chain) e
 		if len(byDirectory)+len(byFile) == 0 {
 			break
 		}
-		if err := walkDirectories(root, "", visit, isSkipped); err != nil && !errors.Is(err, fs.SkipAll) {
+		if err := WalkDirectories(root, "", visit, isSkipped); err != nil && !errors.Is(err, fs.SkipAll) {
 			return err
 		}
 	}
@@ -172,34 +185,43 @@ func (c *chain) resolvePath(directory int, directoryPath, name string) {
 	}
 }
 
-// listMoves returns the moves of the file or directory that was at source.
-func (t *tracer) listMoves(source string, isDirectory bool) (moves []Move) {
+// listMoves returns the moves of the file or directory that was at source, and whether the run renamed it, or a directory above it, to a name that is gone.
+func (t *tracer) listMoves(source string, isDirectory bool) (moves []Move, isRenamed bool) {
 	if len(t.chainsByName) == 0 || source == "" {
-		return nil
+		return nil, false
 	}
 	parent, name := manifest.SplitPath(source)
-	chains := slices.Clone(t.chainsByName[source])
-	for _, target := range t.listDirectoryTargets(parent) {
+	chains, parentTargets := slices.Clone(t.chainsByName[source]), t.listDirectoryTargets(parent)
+	for _, target := range parentTargets.paths {
 		chains = append(chains, t.chainsByName[target+"/"+name]...)
 		moves = append(moves, Move{Source: source, Target: target + "/" + name})
 	}
 	if orphans := t.chainsByName["/"+name]; len(orphans) > 0 && parent != "" && t.IsReplaced(parent) {
 		chains = append(chains, orphans...)
 	}
+	isRenamed = parentTargets.isRenamed
 	for _, c := range chains {
 		isFound := c.path != "" && c.path != source && c.isDirectory == isDirectory
 		if isUnknown := c.path == "" && c.current == (location{}) && !isDirectory; isFound || isUnknown {
 			moves = append(moves, Move{source, c.path, c.isOverwritten})
 		}
+		isRenamed = isRenamed || c.path == "" && c.first.isDirectory == isDirectory && t.isRenameOfTheRun(c.first)
 	}
-	return moves
+	return moves, isRenamed
 }
 
-func (t *tracer) listDirectoryTargets(source string) []string {
+// isRenameOfTheRun is false for an event that may be another program's, and for an overlay's deletion, which is a rename to a temporary name.
+func (t *tracer) isRenameOfTheRun(e *event) bool {
+	return !e.isOrphan && (!t.isUpper || !strings.HasPrefix(e.to.name, "#"))
+}
+
+func (t *tracer) listDirectoryTargets(source string) directoryTargets {
 	targets, isKnown := t.directoryTargets[source]
 	if !isKnown {
-		for _, move := range t.listMoves(source, true) {
-			targets = append(targets, move.Target)
+		var moves []Move
+		moves, targets.isRenamed = t.listMoves(source, true)
+		for _, move := range moves {
+			targets.paths = append(targets.paths, move.Target)
 		}
 		t.directoryTargets[source] = targets
 	}
@@ -208,9 +230,9 @@ func (t *tracer) listDirectoryTargets(source string) []string {
 
 type entry = os.DirEntry
 
-// walkDirectories calls visit at least once for each directory at or below path, with batches of its entries. parent is the descriptor
+// WalkDirectories calls visit at least once for each directory at or below path, with batches of its entries. parent is the descriptor
 // of its parent, or of the root itself. It skips what it may not read, and the directories that isSkipped, which may be nil, accepts.
-func walkDirectories(parent int, path string, visit func(directory int, path string, entries []entry) error, isSkipped func(string) bool) error {
+func WalkDirectories(parent int, path string, visit func(directory int, path string, entries []entry) error, isSkipped func(string) bool) error {
 	_, name := manifest.SplitPath(path)
 	if path == "" {
 		name = "."
@@ -233,7 +255,7 @@ func walkDirectories(parent int, path string, visit func(directory int, path str
 				continue
 			}
 			if childPath := manifest.JoinPath(path, child.Name()); len(childPath) <= manifest.MaxPathBytes && (isSkipped == nil || !isSkipped(childPath)) {
-				err = walkDirectories(directory, childPath, visit, isSkipped)
+				err = WalkDirectories(directory, childPath, visit, isSkipped)
 			}
 		}
 		if err != nil {

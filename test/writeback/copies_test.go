@@ -1,0 +1,103 @@
+package writeback
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestCopyOfADeletedSourceIsSavedOrRefused(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		longPath := strings.Repeat(strings.Repeat("d", 50)+"/", 6) + "r" // An overlay cannot rename it, so mv copies.
+		for _, script := range []string{"cp r $target; rm r", "ln r $target; rm r", "mv " + longPath + " $target", "mv r $outside; mv $outside $target"} {
+			w := newWorkspace(t, cluster, "mkdir -p $(dirname "+longPath+"); seq 3 > r; seq 4 > "+longPath).setRules(moveRules)
+			start := func(target string) *run {
+				return w.mount(0, "mkdir build old; echo 1 | tee build/output old/log; outside="+cluster.NewPath()+"; target="+target+"; "+script)
+			}
+			excluded, regenerable := start("old/copy"), start("build/copy")
+			w.change("echo 1 > other")
+			require.Contains(t, excluded.failCommit(plain, client.ErrInvalidArgument).Message, `--save "old/copy"`, script)
+			regenerable.commit(plain)
+			requireSaved(w, regenerable, script, "build/copy")
+			require.NotContains(t, w.readHead(), "build/output")
+		}
+	})
+}
+
+func TestFileThatIsConvertedAfterItsMoveRefusesAnOmission(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "mkdir d; seq 3 | tee r > d/r").setRules(moveRules)
+		const convert = "sort -r build/r > build/sorted; rm build/r"
+		runs := []*run{w.mount(0, "mkdir build; mv r build; "+convert), w.mount(0, "mv d build; "+convert)}
+		w.change("echo 1 > other")
+		for _, r := range runs {
+			require.Contains(t, r.failCommit(plain, client.ErrConflict).Message, "--omit .")
+		}
+	})
+}
+
+func TestDeletionsBesideUnrelatedOmissionsAreSaved(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, script := range []string{"rm d/a", "rm -r d", "echo 2 > d/a; rm -r d", "rm d/a; mkdir d/a", "rm -r d; mkdir e; echo 2 > e/b; mv e d"} {
+			w := newWorkspace(t, cluster, "mkdir -p d/e; echo 1 | tee d/a d/e/a; touch -d 2020-01-01 d/a d/e/a").setRules(moveRules)
+			r := w.mount(0, script+"; mkdir build old; echo 3 | tee build/a old/a a.bak")
+			w.change("echo 1 > other")
+			require.EqualValues(t, 1, r.commit(plain).Attempts, script)
+		}
+	})
+}
+
+func TestMoveOverAnEqualFileDependsOnIt(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, timeScript := range []string{"touch -r a b", "touch -d 2020-01-01 b"} {
+			w := newWorkspace(t, cluster, "echo 1 | tee a b; "+timeScript)
+			moved, deleted := w.mount(0, "mv a b"), w.mount(0, "rm a")
+			w.change("rm b")
+			require.Equal(t, []string{"b"}, listConflictPaths(moved.failCommit(text, client.ErrConflict)), timeScript)
+			require.Equal(t, []string{"a"}, listConflictPaths(moved.failRebase(client.RebaseOptions{})), timeScript)
+			moved.rebase(client.RebaseOptions{Deletions: client.DeletionsRestore})
+			require.Equal(t, files{"a": "1\n"}, moved.readFiles())
+			deleted.commit(plain)
+		}
+	})
+}
+
+func TestCommitOfOnlyTheSourceOfAMoveIsRefused(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, rules := range []client.PathRules{{}, moveRules} {
+			w := newWorkspace(t, cluster, "mkdir d; echo 1 > d/a").setRules(rules)
+			r := w.mount(0, "mkdir old; mv d/a old")
+			for _, savedPaths := range [][]string{nil, {"old/a"}} {
+				failure := r.failCommit(client.CommitOptions{Paths: []string{"d"}, Save: savedPaths}, client.ErrInvalidArgument)
+				require.Contains(t, failure.Message, `--path "old/a"`)
+			}
+			r.commit(client.CommitOptions{Paths: []string{"d", "old/a"}, Save: []string{"old/a"}})
+			require.Equal(t, files{"d/": "", "old/a": "1\n"}, w.readHead())
+		}
+	})
+}
+
+func TestChoicesDropNoContentThatBothSidesHave(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, c := range []struct {
+			own, upstream string
+			options       client.RebaseOptions
+		}{
+			{"mv r current", "mv r archive; echo 3 >> current", client.RebaseOptions{Ours: []string{"r"}, Theirs: []string{"current"}}},
+			{"mv r r.1; echo new > r", "echo 3 > r.1", client.RebaseOptions{Theirs: []string{"r.1"}}},
+			{"mv r build; echo 3 >> build/r", "rm -r build", client.RebaseOptions{Theirs: []string{"build"}}},
+			{"rm -r build", "mv r build; echo 3 >> build/r", client.RebaseOptions{Ours: []string{"build"}}},
+		} {
+			w := newWorkspace(t, cluster, "mkdir build; echo 1 > r; echo 2 | tee current build/output").setRules(moveRules)
+			r := w.mount(0, c.own)
+			w.change(c.upstream)
+			require.Equal(t, []string{"r"}, listConflictPaths(r.failRebase(c.options)), c.own)
+			c.options.Deletions = client.DeletionsKeep
+			r.rebase(c.options)
+		}
+	})
+}
