@@ -530,7 +530,7 @@ type SavedPath struct {
 	Entry *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	// The path's base: the last generation that took this mount's content verbatim, or 0 for the mount's generation.
 	BaseGeneration uint64 `protobuf:"varint,2,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
-	// Storage has other content than entry, because a merge changed or skipped the path.
+	// Storage has other content than entry, because a merge decided the path. Earlier releases also set it for an omitted output.
 	Diverged bool `protobuf:"varint,3,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The bytes of a merged file, which storage never received. The next merge uses them as the common ancestor.
 	Content []byte `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
@@ -672,7 +672,9 @@ type PendingCommit struct {
 	// The commit saves modification times and no content.
 	IsTimeOnly bool `protobuf:"varint,10,opt,name=is_time_only,json=isTimeOnly,proto3" json:"is_time_only,omitempty"`
 	// The commit has no --path, so the mount keeps no checkpointed change after it.
-	IsWhole       bool `protobuf:"varint,30,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`
+	IsWhole bool `protobuf:"varint,30,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`
+	// Its merge has left regenerable changes unsaved, so its acceptance sets CommitState.omits_outputs.
+	OmitsOutputs  bool `protobuf:"varint,40,opt,name=omits_outputs,json=omitsOutputs,proto3" json:"omits_outputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -745,6 +747,13 @@ func (x *PendingCommit) GetIsTimeOnly() bool {
 func (x *PendingCommit) GetIsWhole() bool {
 	if x != nil {
 		return x.IsWhole
+	}
+	return false
+}
+
+func (x *PendingCommit) GetOmitsOutputs() bool {
+	if x != nil {
+		return x.OmitsOutputs
 	}
 	return false
 }
@@ -1743,7 +1752,7 @@ const file_mount_proto_rawDesc = "" +
 	"\rchange_set_id\x18\x14 \x01(\fR\vchangeSetId\x12%\n" +
 	"\x0eresumed_digest\x18< \x01(\fR\rresumedDigest\x12\x1f\n" +
 	"\vis_retained\x18\x1e \x01(\bR\n" +
-	"isRetainedJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17J\x04\b\x1f\x10 \"\x87\x02\n" +
+	"isRetainedJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17J\x04\b\x1f\x10 \"\xac\x02\n" +
 	"\rPendingCommit\x12,\n" +
 	"\acommand\x18\x01 \x01(\v2\x12.snapws.v1.CommandR\acommand\x125\n" +
 	"\vsaved_paths\x18\x02 \x03(\v2\x14.snapws.v1.SavedPathR\n" +
@@ -1754,7 +1763,8 @@ const file_mount_proto_rawDesc = "" +
 	"\fis_time_only\x18\n" +
 	" \x01(\bR\n" +
 	"isTimeOnly\x12\x19\n" +
-	"\bis_whole\x18\x1e \x01(\bR\aisWhole\"\xd1\x06\n" +
+	"\bis_whole\x18\x1e \x01(\bR\aisWhole\x12#\n" +
+	"\romits_outputs\x18( \x01(\bR\fomitsOutputs\"\xd1\x06\n" +
 	"\x15CheckpointDescription\x12*\n" +
 	"\achanges\x18\x01 \x03(\v2\x10.snapws.v1.EntryR\achanges\x12*\n" +
 	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x12,\n" +

@@ -17,7 +17,7 @@ func TestForkMerges(t *testing.T) {
 	runSubtests(t, testcluster.Config{}, map[string]func(*testing.T, *fixture){
 		"EqualCommitsOfOneMount": testForkMergesEqualCommitsOfOneMount, "Concurrent": testConcurrentForkMerges,
 		"Unchanged": testUnchangedForkMergeMovesTheMark, "Source": testForkMergeNeedsItsSource, "TrackedReads": testForkMergeCountsEveryMatchAsRead,
-		"MountsReads": testForkMergeHasTheGlobsOfItsMounts, "RevertedRead": testForkMergeSeesARevertedRead, "Excluded": testLaterForkMergesSkipExcludedPaths,
+		"MountsReads": testForkMergeHasTheGlobsOfItsMounts, "RevertedRead": testForkMergeSeesARevertedRead, "Excluded": testForkMergeSkipsNoExcludedPath,
 		"RepeatWithoutTheFork": testForkMergeIsReplayedWithoutItsFork,
 	})
 }
@@ -128,7 +128,7 @@ func testUnchangedForkMergeMovesTheMark(t *testing.T, f *fixture) {
 	options.DryRun, options.Commit.RequestID = false, "key"
 	first := f.requireMerge(options)
 	require.Equal(t, map[string]string{"file": "new\n", "added": "added\n"}, f.readAllFiles())
-	require.Empty(t, first.Skipped)
+	require.Equal(t, omitted.Skipped, first.Skipped)
 	repeat := f.requireMerge(options)
 	require.Equal(t, []any{true, first.Generation}, []any{repeat.Replayed, repeat.Generation})
 }
@@ -192,16 +192,20 @@ func testForkMergeSeesARevertedRead(t *testing.T, f *fixture) {
 	require.ErrorContains(t, err, `"limit"`)
 }
 
-func testLaterForkMergesSkipExcludedPaths(t *testing.T, f *fixture) {
+func testForkMergeSkipsNoExcludedPath(t *testing.T, f *fixture) {
 	f.create("echo 1 > file")
 	fork := f.fork("trial")
 	_, err := f.writer.SetRules(t.Context(), f.workspace, client.PathRules{Exclude: []string{"*.env"}})
 	require.NoError(t, err)
-	fork.commit("echo 1 | tee secret.env saved.env late.env")
-	f.requireMerge(client.MergeOptions{Fork: fork.workspace, Commit: client.CommitOptions{Save: []string{"saved.env"}}})
-	fork.commit("echo 2 | tee secret.env saved.env")
-	result := f.requireMerge(client.MergeOptions{Fork: fork.workspace, Commit: client.CommitOptions{Save: []string{"late.env"}}})
-	require.Len(t, result.Skipped, 1)
+	options := client.MergeOptions{Fork: fork.workspace, Commit: client.CommitOptions{Save: []string{"saved.env", "late.env"}}}
+	for _, script := range []string{"echo 1 | tee secret.env saved.env", "echo 1 | tee secret.env late.env; echo 2 > saved.env"} {
+		fork.commit(script)
+		_, err = f.merge(options)
+		require.ErrorIs(t, err, client.ErrInvalidArgument)
+		require.ErrorContains(t, err, `"secret.env"`)
+		fork.commit("rm secret.env")
+		require.Empty(t, f.requireMerge(options).Skipped)
+	}
 	require.Equal(t, map[string]string{"file": "1\n", "saved.env": "2\n", "late.env": "1\n"}, f.readAllFiles())
 }
 

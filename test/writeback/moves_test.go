@@ -158,7 +158,7 @@ func TestOmittedMoveOfAnOutputKeepsItsSource(t *testing.T) {
 		r.commit(plain)
 		r.execute("mv build/d/a dist/a; rmdir build/d; echo 1 > build/output").rebase(client.RebaseOptions{})
 		r.commit(plain)
-		require.Equal(t, files{"build/d/a": "kept\n", "build/output": "1\n", "r": "r\n", "other": "1\n"}, w.readHead())
+		require.Equal(t, files{"build/d/a": "kept\n", "r": "r\n", "other": "1\n"}, w.readHead())
 
 		// The second move overwrites the first one's source, so both are saved.
 		w = newWorkspace(t, cluster, base).setRules(moveRules)

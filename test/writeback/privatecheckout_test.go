@@ -168,8 +168,11 @@ func TestMergesFollowThePrivateCheckoutRule(t *testing.T) {
 		r := w.mount(0, startJob+"echo job > dist/out; echo proposal >> memory/log.md")
 		checkpoint, err := r.client.Checkpoint(t.Context(), r.Path, client.CheckpointOptions{})
 		require.NoError(t, err)
-		for _, script := range []string{"git switch -qc forked; echo 1 > src/a; git commit -qam 1", "echo 2 > src/a; git commit -qam 2"} {
+		for _, script := range []string{"git switch -qc forked; echo 1 > src/a; git commit -qam 1", "git switch -q forked; echo 2 > src/a; git commit -qam 2"} {
 			fork.change(script)
+			_, err = w.getClient(1).Merge(t.Context(), w.name, client.MergeOptions{Fork: fork.name})
+			requireCode(t, err, client.ErrInvalidArgument)
+			fork.change("git switch -q main")
 			_, err = w.getClient(1).Merge(t.Context(), w.name, client.MergeOptions{Fork: fork.name})
 			require.NoError(t, err)
 		}

@@ -52,7 +52,7 @@ func testRebaseAfterOmission(t *testing.T, cluster *testcluster.Cluster) {
 	w.change("echo 1 > other")
 	require.Contains(t, listSkippedPaths(r.commit(plain).Skipped), "build/a")
 	result := r.execute("echo 2 | tee build/a build/b").rebase(client.RebaseOptions{})
-	require.ElementsMatch(t, []string{"build/a", "build/b"}, listSkippedPaths(result.Skipped))
+	require.ElementsMatch(t, []string{"build"}, listSkippedPaths(result.Skipped))
 	require.Equal(t, files{"source": "1\n", "other": "1\n"}, r.readFiles())
 }
 

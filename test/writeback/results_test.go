@@ -15,13 +15,6 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func (w *workspace) updateRules(rules client.PathRules) *workspace {
-	w.t.Helper()
-	_, err := w.getClient(0).SetRules(w.t.Context(), w.name, rules)
-	require.NoError(w.t, err)
-	return w
-}
-
 func (r *run) createCheckpoint(options client.CheckpointOptions) string {
 	r.t.Helper()
 	checkpoint, err := r.client.Checkpoint(r.t.Context(), r.Path, options)
@@ -72,7 +65,7 @@ func TestRepeatReturnsTheFirstResultInAnyState(t *testing.T) {
 	upstreamScripts := []string{"echo other > a", "echo other > input", "rm a", "echo 1 > unrelated"}
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 6))
-		w := newWorkspace(t, cluster, "echo 1 | tee a b input").updateRules(client.PathRules{Exclude: []string{"tmp/"}})
+		w := newWorkspace(t, cluster, "echo 1 | tee a b input").setRules(client.PathRules{Exclude: []string{"tmp/"}})
 		options := client.CommitOptions{RequestID: "job", Merge: []client.MergeMode{client.MergeNone, client.MergeText}[random.IntN(2)]}
 		options.RequireUnchanged = []string{"input"}[:random.IntN(2)]
 		work, later := []string{"echo 1 > work", "true"}[seed/9], rejectedScripts[random.IntN(len(rejectedScripts))]
@@ -132,7 +125,7 @@ func TestResultsWithoutAnAttempt(t *testing.T) {
 			r.execute("echo 3 > .pytest_cache/b").failCommit(client.CommitOptions{RequireHead: true, Merge: client.MergeText}, client.ErrConflict)
 		},
 		"replayed rejection marks the changes": func(w *workspace) {
-			r := w.updateRules(client.PathRules{Exclude: []string{"tmp/"}}).mount(0, "echo refund >> log; mkdir tmp; mv input tmp/")
+			r := w.setRules(client.PathRules{Exclude: []string{"tmp/"}}).mount(0, "echo refund >> log; mkdir tmp; mv input tmp/")
 			w.mount(1, "echo refund >> log").commit(job)
 			require.True(w.t, r.commit(job).Replayed)
 			r.execute("mv tmp/input .").failCommit(union, client.ErrAlreadyExists)
@@ -173,7 +166,7 @@ func TestResultsWithoutAnAttempt(t *testing.T) {
 			require.True(w.t, w.mount(1, "echo 1 > b").commit(selectPaths("whole", "b")).Replayed)
 		},
 		"repeats of a put": func(w *workspace) {
-			w.updateRules(client.PathRules{Exclude: []string{"*.tmp"}})
+			w.setRules(client.PathRules{Exclude: []string{"*.tmp"}})
 			options := testcluster.GetPutOptions(w.t, w.getClient(0), w.name, 1)
 			putFile := func(key, path string) (client.CommitResult, error) {
 				options.RequestID = key
@@ -220,7 +213,7 @@ func TestRebaseInsideARunKeepsItsPreconditions(t *testing.T) {
 func TestPathsToSaveAreUnsavedWorkAfterAFailure(t *testing.T) {
 	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const build = "mkdir dist; echo 1 | tee dist/model dist/scratch"
-		w := newWorkspace(t, cluster, "echo 1 > input").updateRules(client.PathRules{Exclude: []string{"dist"}})
+		w := newWorkspace(t, cluster, "echo 1 > input").setRules(client.PathRules{Exclude: []string{"dist"}})
 		options := client.CommitOptions{Save: []string{"dist"}, Omit: []string{"dist/scratch"}, RequireUnchanged: []string{"input"}}
 		r := w.mount(0, build)
 		w.change("echo 2 > input")

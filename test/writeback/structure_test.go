@@ -76,7 +76,8 @@ func checkRandomTrees(t *testing.T, cluster *testcluster.Cluster, random *rand.R
 			editRandomly(t, random, r.Path, fmt.Sprint("\x00", step, ".", edit))
 		}
 		ours := r.readListing()
-		if _, err := r.client.Commit(t.Context(), r.Path, text); err != nil {
+		result, err := r.client.Commit(t.Context(), r.Path, text)
+		if err != nil {
 			requireCode(t, err, client.ErrConflict)
 			require.Equal(t, ours, r.readListing())
 			options, winner := client.RebaseOptions{Ours: []string{"."}}, ours
@@ -108,6 +109,14 @@ func checkRandomTrees(t *testing.T, cluster *testcluster.Cluster, random *rand.R
 				expected = ours[path]
 			}
 			require.Equal(t, expected, merged[path], "step %d, path %q", step, path)
+		}
+		for _, skipped := range result.Skipped { // An omitted output is not saved. A deletion that yields to upstream's change is.
+			isOmitted := strings.HasPrefix(skipped.Reason, "regenerable") && (ours[skipped.Path] != "" || strings.Contains(skipped.Reason, "after it was mounted"))
+			for _, path := range slices.Concat(slices.Collect(maps.Keys(ours)), slices.Collect(maps.Keys(saved[index]))) {
+				if isOmitted && strings.HasPrefix(path+"/", skipped.Path+"/") {
+					ours[path] = saved[index][path]
+				}
+			}
 		}
 		head, saved[index] = merged, ours
 		require.Empty(t, r.listChanges())

@@ -34,9 +34,9 @@ type Merger struct {
 	readTheirs FileReader
 	// isUpstreamOutput classifies the entries of Head.
 	isUpstreamOutput func(manifest.Entry) bool
-	// choices, isReplayed and isPossibleTarget are those of a RebaseInput. mergeGroup adds the roots of groups to choices.
-	choices                      Choices
-	isReplayed, isPossibleTarget map[string]bool
+	// choices and isReplayed are those of a RebaseInput. mergeGroup adds the roots of groups to choices.
+	choices    Choices
+	isReplayed map[string]bool
 	// hasChoices says that the caller made one.
 	hasChoices bool
 	// isRecreated has the directories that resolveMissingParent restored for one path, which decides nothing for its siblings.
@@ -83,8 +83,6 @@ func (m *Merger) MergeChange(ctx context.Context, c changeset.Change) error {
 	case choice == Ours, c.After.Kind == manifest.Directory && c.After.HasSameContent(upstream):
 	case choice == Theirs:
 		delete(m.Entries, path)
-	case m.isPossibleTarget[path]:
-		m.keepPossibleTarget(path)
 	case c.Group != nil:
 		m.Unresolved[path] = ReasonAtomic
 	case c.IsDeletedOnBothSides(upstream) && !m.Optional.IsRegenerable(c.Before):

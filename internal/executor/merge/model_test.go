@@ -63,7 +63,7 @@ func newTestMerger(rules *pathrules.Rules, mode pb.MergeMode, optional *changese
 	return NewMount(Input{
 		Rules: rules, Optional: optional, Base: base.toSource().Tree, Saved: base.toSource().Tree, Own: own.toSource().Tree,
 		ReadSaved: base.readFile, ReadOwn: own.readFile, Memory: semaphore.NewWeighted(1 << 20), MaxBytes: 1 << 20,
-		IsDiverged: func(string) bool { return false }, ListRequiredUpstream: func(context.Context, []string) ([]string, error) { return nil, nil },
+		ListRequiredUpstream: func(context.Context, []string) ([]string, error) { return nil, nil },
 	}).NewMerger(mode, upstream.toSource().Tree, upstream.readFile)
 }
 

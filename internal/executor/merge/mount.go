@@ -40,8 +40,6 @@ type Input struct {
 	Base, Saved, Own   manifest.Tree
 	ReadSaved, ReadOwn FileReader
 	ReadOwnChunk       func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error)
-	// IsDiverged reports whether storage did not take the entry of Saved at path verbatim.
-	IsDiverged func(path string) bool
 	// IsSelected is nil unless the commit saves only some paths.
 	IsSelected func(path string) bool
 	// Optional says which of the mount's changes may yield to upstream.

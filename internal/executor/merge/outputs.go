@@ -9,23 +9,12 @@ import (
 
 // isRegenerable reports whether upstream's version of path wins without a conflict.
 func (m *Merger) isRegenerable(path string) bool {
-	if m.mode == pb.MergeMode_MERGE_MODE_NONE && !m.YieldsOutputs && !m.wasOmitted(path) {
+	if m.mode == pb.MergeMode_MERGE_MODE_NONE && !m.YieldsOutputs {
 		return false
 	} else if !m.Own.Get(path).Exists() && !m.Saved.Get(path).Exists() {
 		return m.isUpstreamOutput(m.Head.Get(path)) // checkDeletedOutputs asks storage how upstream decided.
 	}
 	return m.Optional.MayYield(path)
-}
-
-// wasOmitted reports whether storage left a regenerable path, or a directory above it, out of an earlier commit of the mount.
-// The head then differs from what the mount saved, although nobody changed it.
-func (m *Merger) wasOmitted(path string) bool {
-	for ; path != "" && m.Optional.IsRegenerablePath(path); path, _ = manifest.SplitPath(path) {
-		if m.IsDiverged(path) {
-			return true
-		}
-	}
-	return false
 }
 
 func (m *Merger) skip(path string) {
@@ -44,9 +33,7 @@ func (m *Merger) keepRewrittenDirectory(deletion manifest.Entry) bool {
 		if m.GetChoice(entry.Path) != Neither {
 			return false
 		}
-		// The head also differs from savedTree where storage omitted a change of the mount.
-		isOmitted := m.IsDiverged(entry.Path) && entry.HasSameContent(m.Base.Get(entry.Path))
-		isRewritten = isRewritten || entry.Kind != manifest.Directory && !entry.HasSameContent(m.Saved.Get(entry.Path)) && !isOmitted
+		isRewritten = isRewritten || entry.Kind != manifest.Directory && !entry.HasSameContent(m.Saved.Get(entry.Path))
 	}
 	if !isRewritten {
 		return false
@@ -98,13 +85,4 @@ func (m *Merger) restoreSource(source string) bool {
 		m.skip(path)
 	}
 	return true
-}
-
-// keepPossibleTarget reports whether the output at path may stay without the omitted ones. Otherwise it conflicts.
-func (m *Merger) keepPossibleTarget(path string) bool {
-	isKept := m.Optional.IsPartlySavable(path)
-	if !isKept {
-		m.Unresolved[path] = "an earlier commit omitted these outputs, and the executor has not recorded whether this one is a deleted file that was moved"
-	}
-	return isKept
 }

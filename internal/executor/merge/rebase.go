@@ -62,13 +62,11 @@ type RebaseInput struct {
 	RevertedReplays []string
 	// ForgottenPaths are those of the commits that the mount made and its executor has forgotten, in path order. Each has a choice.
 	ForgottenPaths []string
-	// IsPossibleTarget has the outputs that may be moved sources, and that differ from the head only because storage omitted an earlier change.
-	IsPossibleTarget map[string]bool
 }
 
 // Rebase merges all changes. It compares content, not history.
 func (m *Merger) Rebase(ctx context.Context, input RebaseInput) error {
-	m.choices, m.isReplayed, m.isPossibleTarget = Choices{}, input.IsReplayed, input.IsPossibleTarget
+	m.choices, m.isReplayed = Choices{}, input.IsReplayed
 	maps.Copy(m.choices, input.Choices)
 	m.hasChoices = len(input.Choices) > 0
 	isDecided, err := m.mergeGroups(ctx, input)

@@ -68,8 +68,8 @@ func rebaseFiles(t *testing.T, own, upstream files, choice Side, deletions pb.De
 	mount := NewMount(Input{
 		Optional: changeset.FindOptionalChanges(changeset.OptionalInput{Outputs: outputs}),
 		Rules:    pathrules.Default, Base: baseFiles.toTree(), Saved: baseFiles.toTree(), Own: own.toTree(), ReadSaved: baseFiles.readFile, ReadOwn: own.readFile,
-		IsDiverged: func(string) bool { return false }, ListRequiredUpstream: func(context.Context, []string) ([]string, error) { return nil, nil },
-		Memory: semaphore.NewWeighted(1 << 20), MaxBytes: 1 << 20,
+		ListRequiredUpstream: func(context.Context, []string) ([]string, error) { return nil, nil },
+		Memory:               semaphore.NewWeighted(1 << 20), MaxBytes: 1 << 20,
 	})
 	var changes []changeset.Change
 	for before, after := range manifest.Diff(mount.Saved, mount.Own) {

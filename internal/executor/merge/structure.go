@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
@@ -30,8 +29,7 @@ func (m *Merger) mergeStructure() {
 // resolveMissingParent handles an entry whose directory upstream deleted or replaced.
 func (m *Merger) resolveMissingParent(path, parent string) {
 	switch choice := m.GetChoice(path); {
-	case choice == Neither && m.isPossibleTarget[path] && !m.keepPossibleTarget(path):
-	case choice == Ours, choice == Neither && (m.Optional.IsRequired(path) || m.isPossibleTarget[path]) && m.wasOmitted(parent):
+	case choice == Ours:
 		for ancestor := range manifest.Ancestors(path) {
 			if result := m.GetResult(ancestor); ancestor == "" || result.Kind == manifest.Directory {
 				continue
@@ -39,9 +37,6 @@ func (m *Merger) resolveMissingParent(path, parent string) {
 				m.Unresolved[ancestor] = "a directory here and a file or link upstream; --ours for a path below it needs --ours for it too"
 			} else {
 				m.Entries[ancestor], m.isRecreated[ancestor] = m.Own.Get(ancestor), true
-				if tag := ancestor + "/CACHEDIR.TAG"; m.IsDiverged(tag) && changeset.IsCacheDirectory(m.Own, ancestor) {
-					m.Entries[tag], m.isRecreated[tag] = m.Own.Get(tag), true // cargo writes it only with its directory.
-				}
 			}
 		}
 	case choice == Theirs:

@@ -18,7 +18,9 @@ func (s *Service) mergeFork(ctx context.Context, request *pb.MergeRequest) (*pb.
 			return response, mergeErr
 		}
 		mark := fork.GetForkSource().GetMergedGeneration()
-		if fork, err = s.GetWorkspace(ctx, request.GetFork()); fork.GetForkSource().GetMergedGeneration() <= mark {
+		fork, err = s.GetWorkspace(ctx, request.GetFork())
+		// Only a moved mark makes the merge of a fork superseded, so the error of this read says why it is not repeated.
+		if fork.GetForkSource().GetMergedGeneration() <= mark && (err == nil || !apierror.HasCode(mergeErr, apierror.Superseded)) {
 			return nil, mergeErr
 		}
 	}

@@ -56,7 +56,11 @@ func (l *CommitState) removeOrphanDeletions(changes changeset.List) changeset.Li
 	}
 	return slices.DeleteFunc(changes, func(c changeset.ListedChange) bool {
 		_, isSaved := l.saved[c.GetPath()]
-		return !isSaved && !c.Expand().After.Exists() && base.IsOrphan(c.GetPath())
+		isOrphan := !isSaved && !c.Expand().After.Exists() && base.IsOrphan(c.GetPath())
+		if isOrphan {
+			l.unlistedPaths = append(l.unlistedPaths, c.GetPath())
+		}
+		return isOrphan
 	})
 }
 

@@ -3,6 +3,7 @@ package writeback
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -54,10 +55,21 @@ func (l *CommitState) HasUnsavedWork(ctx context.Context, capture *snapshot.Capt
 }
 
 // Checkpoint stores capture, which must include the excluded paths, with the commit state. The caller has resolved the pending commit.
-func (l *CommitState) Checkpoint(ctx context.Context, capture *snapshot.Capture, options CheckpointOptions) (*pb.CheckpointResponse, error) {
+func (l *CommitState) Checkpoint(ctx context.Context, capture *snapshot.Capture, options CheckpointOptions) (_ *pb.CheckpointResponse, err error) {
 	if err := l.checkChangesAreUncommitted(ctx); err != nil {
 		return nil, l.explainCheckpointRefusal(err)
 	}
+	if err := l.recoverCopyGroups(ctx); err != nil {
+		return nil, err
+	}
+	previousGroups := l.GetCopyGroups()
+	defer func() {
+		if err != nil && !apierror.HasCode(err, apierror.OutcomeUnknown) { // No copy exists, so none can supersede the mount.
+			if err := l.StoreCopyGroups(previousGroups); err != nil {
+				slog.Warn("a mount stays in the copy group of a checkpoint that was not made", "directory", string(l.record.GetDirectory()), "error", err)
+			}
+		}
+	}()
 	capture = new(*capture) // The caller's keeps the indexes that the mount has.
 	description, err := l.describeMount(ctx, capture)
 	if err != nil {
@@ -139,14 +151,18 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 	if err != nil {
 		return nil, err
 	}
-	if err := l.recoverCopyGroups(ctx); err != nil {
+	isOmitted, err := l.findOmittedOutputs(ctx, capture, changes)
+	if err != nil {
 		return nil, err
 	}
+	omittedCount := len(changes)
+	changes, _ = removeOmittedOutputs(changes, isOmitted)
+	omittedCount -= len(changes)
 	savedPaths, err := l.store.ReadSavedPaths(l.mountID)
 	if err != nil {
 		return nil, err
 	}
-	hasUncommittedContent := len(changeset.ListContentChanges(l.savedTree, capture.Tree)) > 0
+	hasUncommittedContent := len(changeset.ListContentChanges(l.savedTree, capture.Tree)) > omittedCount
 	ownGroups, resumedGroups := commitfsm.PlanCheckpointGroups(l.GetCopyGroups(), l.record.GetPublicId(), hasUncommittedContent)
 	if err := l.StoreCopyGroups(ownGroups); err != nil {
 		return nil, err

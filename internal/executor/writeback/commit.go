@@ -32,8 +32,10 @@ type CaptureFunc func(context.Context) (*snapshot.Capture, error)
 //   - Each write names a base: the last generation in which storage had the mount's version of the path, or else the one that a merge read.
 //     Storage refuses it if the path changed later, so no decision of the executor can overwrite a change that it has not seen (P3).
 //   - What must conflict beyond the written paths is a precondition, and every attempt has them all. A merge renews only those of Git directories.
+//   - Whatever leaves a change out, package disposition checks each attempt and each commit that has nothing to write.
 //   - The capture's flush runs beside the upload. It has succeeded before an attempt is stored, a path is saved or reserved, or a refusal is returned.
 //   - A refusal changes neither the mount nor savedTree (I6). After acceptance, savedTree has the captured entries, not the merged ones.
+//     It never has an omitted one (omitted.go).
 type commit struct {
 	*CommitState
 	request       *pb.CommitRequest
@@ -66,6 +68,9 @@ type proposal struct {
 	savedPaths iter.Seq[*pb.SavedPath]
 	skipped    []*pb.SkippedPath
 	read       snapshot.ChunkReader
+	// omitsOutputs is pb.PendingCommit.OmitsOutputs.
+	omitsOutputs bool
+	isMerged     bool
 }
 
 // Commit saves the mount's changes as one generation. For a mount, only MountAccess.Execute calls it.
@@ -86,9 +91,12 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 		return nil, err
 	}
 	if response, err = c.saveChanges(ctx); err != nil {
-		return c.resolveRejection(ctx, err)
+		response, err = c.resolveRejection(ctx, err)
 	}
-	return response, nil
+	if response.GetReplayed() && len(response.GetGenerationId()) == 0 { // The result of a commit without changes has only a number.
+		response.GenerationId, _ = l.readGenerationID(ctx, response.GetGeneration()) // The result holds without it.
+	}
+	return response, err
 }
 
 // saveChanges plans and sends the commit. Its caller checks and explains each error.
@@ -98,6 +106,9 @@ func (c *commit) saveChanges(ctx context.Context) (response *pb.CommitResponse, 
 		if c.reads, err = changeset.NewTrackedReads(l.readTrackedReads()); err != nil {
 			return nil, err
 		}
+	}
+	if err := c.checkForkIsComplete(ctx); err != nil {
+		return nil, err
 	}
 	c.recordMovedEntries()
 	if err := c.resolveReplayedChanges(ctx); err != nil {
@@ -112,7 +123,6 @@ func (c *commit) saveChanges(ctx context.Context) (response *pb.CommitResponse, 
 	defer func() { c.clearMoves(response) }()
 	c.gitGroups = c.findGitGroups()
 	c.optional = l.findOptionalChanges(capture, c.changes, c.moves)
-	c.addDivergedParents()
 	if err := cmp.Or(c.planTimes(ctx), l.outputs.GetError()); err != nil {
 		return nil, err
 	}
@@ -156,35 +166,6 @@ func (c *commit) saveChanges(ctx context.Context) (response *pb.CommitResponse, 
 		l.conflictGlobs.recordConflicts(l.workspaceID.Bytes(), apierror.From(err).Conflicts, c.scopes)
 	}
 	return response, c.annotateMoveConflict(err)
-}
-
-// addDivergedParents writes again each skipped directory that gains an entry, because storage may not have it.
-func (c *commit) addDivergedParents() {
-	parents := map[string]bool{}
-	for change := range c.changes.All() {
-		for parent := range manifest.Ancestors(change.After.Path) {
-			// The merge of a Git directory restores its directories itself.
-			if !change.After.Exists() || !c.saved[parent].diverged || c.isGitChange(change) && change.Group.Contains(parent) {
-				break
-			}
-			if _, isChanged := c.changes.Find(parent); !isChanged {
-				parents[parent] = true
-			}
-			// cargo writes the tag only with its directory.
-			if tag := parent + "/CACHEDIR.TAG"; c.isPossibleTarget(tag) && c.saved[tag].diverged && c.capture.Tree.Get(tag).Exists() {
-				if _, isChanged := c.changes.Find(tag); !isChanged {
-					parents[tag] = true
-				}
-			}
-		}
-	}
-	for parent := range parents {
-		c.changes = append(c.changes, changeset.ListedChange{Difference: manifest.NewAddition(c.capture.Tree.Get(parent))})
-	}
-	if len(parents) > 0 {
-		slices.SortFunc(c.changes, func(a, b changeset.ListedChange) int { return cmp.Compare(a.GetPath(), b.GetPath()) })
-		c.optional = c.findOptionalChanges(c.capture, c.changes, c.moves)
-	}
 }
 
 // addSources finds the chunks that storage has already. The old content of the changed paths covers renames,
@@ -274,6 +255,7 @@ func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []
 	var pageBytes int
 	pending, buildSavedTree := &pb.PendingCommit{IsTimeOnly: len(c.changes) == 0, IsWhole: c.capture.Selection == nil}, sync.OnceValue(c.buildSavedTree)
 	if err := c.runSteps(
+		func() error { return c.checkDispositions(p) },
 		func() (err error) { payload, err = c.uploader.BuildPayload(ctx, p.writes, p.read); return err },
 		func() (err error) {
 			pageBytes, err = c.addPendingPaths(pending, c.addDirectoryIDs(p.savedPaths))
@@ -302,7 +284,7 @@ func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []
 	}
 	response := c.newResponse(p)
 	response.Changed, response.Attempts = true, c.attemptCount+1
-	pending.Command, pending.Response = command, response
+	pending.Command, pending.Response, pending.OmitsOutputs = command, response, p.omitsOutputs
 	if c.proposal != nil && c.proposal.isDryRun {
 		return c.judgeDryRun(ctx, pending)
 	}

@@ -114,3 +114,14 @@ func TestRoleDecisions(t *testing.T) {
 		"target": changeset.RoleNone, "target/a.db": changeset.RoleOutput, "target/CACHEDIR.TAG": changeset.RoleRegenerable,
 	}), fmt.Sprint(roles))
 }
+
+func TestFinalCheckRejectsAChangeThatAFilterDropped(t *testing.T) {
+	loop, _ := newTestLoop(t, pb.MergeMode_MERGE_MODE_NONE, "touch a b", "echo 1 | tee a b", "")
+	require.NoError(t, loop.checkDispositions(loop.newVerbatimProposal()))
+	loop.changes, loop.skipped = loop.changes[:1], []*pb.SkippedPath{{Path: []byte("b"), Reason: reasonTimeYielded}}
+	_, err := loop.sendProposal(t.Context(), loop.newVerbatimProposal(), nil)
+	require.ErrorContains(t, err, `"b" is neither saved nor reported`)
+	loop.changes = nil
+	_, err = loop.finishUnchanged(t.Context(), loop.newVerbatimProposal())
+	require.ErrorContains(t, err, `"a" is neither saved nor reported`)
+}

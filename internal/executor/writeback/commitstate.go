@@ -36,6 +36,8 @@ type savedPath struct {
 	baseGeneration manifest.Generation
 	diverged       bool
 	hasLocalTime   bool
+	// mayBeReleasedOmission says that the record is as an earlier release wrote it for an omitted output.
+	mayBeReleasedOmission bool
 	// isMoveTarget is the mark of an earlier release.
 	isMoveTarget  bool
 	directoryID   snapshot.DirectoryID
@@ -56,6 +58,8 @@ type CommitState struct {
 	rules       *pathrules.Rules
 	// outputs is that of the last capture whose changes were listed.
 	outputs *changeset.Outputs
+	// unlistedPaths are the differences of that capture which the run has not made, and which no result lists.
+	unlistedPaths []string
 	// state is the stored form of protocol, with the fields that are not the protocol's.
 	state    *pb.CommitState
 	protocol commitfsm.State
@@ -83,6 +87,8 @@ type CommitState struct {
 	// isRebasingLive is set while a live rebase is planned.
 	isRebasingLive bool
 
+	// mayHaveReleasedOmissions is set from the load of such a record until convertReleasedOmissions succeeds.
+	mayHaveReleasedOmissions bool
 	// mayLackCopyGroups is set from a restart until recoverCopyGroups succeeds.
 	mayLackCopyGroups bool
 	// mayLackCommits is set from a restart until checkForgottenCommits has found none.
@@ -93,7 +99,8 @@ type CommitState struct {
 	base Base
 	// rebasedBase is the generation of the last live rebase, if the cache has it.
 	rebasedBase Base
-	// savedTree is the base with the saved entries applied. Until there is a base, unappliedEntries holds them, oldest first.
+	// savedTree is the base with the entries that storage has accepted, verbatim or merged.
+	// Until there is a base, unappliedEntries holds them, oldest first.
 	savedTree        manifest.Tree
 	unappliedEntries []manifest.Entry
 }
@@ -135,8 +142,12 @@ func (l *CommitState) addSaved(messages []*pb.SavedPath) error {
 			return fmt.Errorf("saved path of mount %s: %w", l.mountID, err)
 		}
 		entries[index] = entry
+		mayBeOmission := message.GetDiverged() && len(message.GetContent()) == 0 && !l.state.GetOmitsOutputs() &&
+			(entry.Exists() || message.GetRole() == changeset.RoleRegenerable)
+		l.mayHaveReleasedOmissions = l.mayHaveReleasedOmissions || mayBeOmission
 		l.saved[entry.Path] = savedPath{
-			baseGeneration: manifest.Generation(message.GetBaseGeneration()), diverged: message.GetDiverged(),
+			mayBeReleasedOmission: mayBeOmission,
+			baseGeneration:        manifest.Generation(message.GetBaseGeneration()), diverged: message.GetDiverged(),
 			hasLocalTime: message.GetHasLocalTime(), directoryID: snapshot.DirectoryID(message.GetDirectoryId()),
 			resumedDigest: string(message.GetResumedDigest()),
 			isMoveTarget:  message.GetIsRetained() || message.GetDirectoryId() == releasedRetainedID,

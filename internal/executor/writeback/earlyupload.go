@@ -3,6 +3,7 @@ package writeback
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
@@ -45,6 +46,10 @@ func (l *CommitState) UploadEarly(ctx context.Context, capture *snapshot.Capture
 		return nil
 	}
 	c := &commit{CommitState: l, changes: changeset.ListContentChanges(l.savedTree, capture.Tree)}
+	if l.state.GetOmitsOutputs() {
+		outputs := l.newOutputs(ctx, capture, l.rules)
+		c.changes = slices.DeleteFunc(c.changes, func(listed changeset.ListedChange) bool { return outputs.IsRegenerableChange(listed.Expand()) })
+	}
 	c.uploader = l.uploads.NewUploader(l.workspaceID, l.mountID.Bytes())
 	c.addSources()
 	err := l.early.Upload(ctx, c.uploader, c.listChangedEntries(), capture.ReadChunk)

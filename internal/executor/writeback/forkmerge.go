@@ -4,10 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/changeset"
-	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -57,13 +56,20 @@ func (w *Writer) OpenFork(ctx context.Context, source, fork PinnedTree, headGene
 	if err != nil {
 		return nil, err
 	}
-	if merged, err = p.removeExcludedPaths(ctx, merged, head); err != nil { // The merges have skipped those, so they are still new.
+	history := forkHistory{base: source.Tree, merged: merged, own: fork.Tree, head: head, headGeneration: headGeneration}
+	reading, err := p.state.readHead(ctx, history.listAmbiguousPaths())
+	if err != nil {
 		return nil, err
 	}
-	if merged, err = p.removeSkippedCheckouts(ctx, merged, head); err != nil {
+	history.getChangedGeneration = func(path string) uint64 { return uint64(reading.entries[path].changedGeneration) }
+	// The head has the work of the earlier merges, so it stands for their last generation.
+	state := p.state.state
+	state.LastGeneration = headGeneration
+	if state.LastGenerationId, err = p.state.readGenerationID(ctx, headGeneration); err != nil {
 		return nil, err
 	}
-	return p, p.state.addSaved(listMergedPaths(source.Tree, merged, fork.Tree, head, headGeneration))
+	state.OmitsOutputs = history.removeUnsavedChanges(p.state.record.GetGeneration()) && history.hasOtherCommit()
+	return p, p.state.addSaved(history.listSavedPaths())
 }
 
 // assumeAllRead returns the reads of a fork, which has no record of what its runs have read. It is nil without globs.
@@ -79,20 +85,6 @@ func assumeAllRead(globs []string, tree manifest.Tree) *pb.TrackedReads {
 	return tracked
 }
 
-// removeSkippedCheckouts returns merged without the private checkouts that the merges have skipped. If head has such a HEAD, one of them saved it.
-func (p *Proposal) removeSkippedCheckouts(ctx context.Context, merged, head manifest.Tree) (manifest.Tree, error) {
-	if !p.state.rules.HasPrivateCheckout() {
-		return merged, nil
-	}
-	_, _, private, err := p.state.findCommittedChanges(ctx, snapshot.NewCapture(merged, nil, p.readChunk))
-	for path := range private.Reasons {
-		if strings.HasSuffix("/"+path, "/.git/HEAD") && head.Get(path).HasSameContent(merged.Get(path)) {
-			return merged, nil
-		}
-	}
-	return private.Undo(p.state.savedTree, merged), err
-}
-
 func (w *Writer) readOtherGeneration(ctx context.Context, pinned PinnedTree, generation uint64) (manifest.Tree, error) {
 	pages, err := w.readChanges(ctx, &pb.ReadManifestRequest{
 		MinIndex: pinned.Result.GetIndex(), WorkspaceId: pinned.Result.GetWorkspace().GetId(),
@@ -101,35 +93,41 @@ func (w *Writer) readOtherGeneration(ctx context.Context, pinned PinnedTree, gen
 	return pinned.Tree.Apply(slices.Concat(pages...)), err
 }
 
-// listMergedPaths returns the saved paths of a mount of base whose commits have captured merged, and that now shows own.
-// A path whose merged content the head has is based on the head. Any other one that differs from base has diverged.
-func listMergedPaths(base, merged, own, head manifest.Tree, headGeneration uint64) (savedPaths []*pb.SavedPath) {
-	isListed := map[string]bool{}
-	// The second difference has the paths that the merges changed and changed back.
-	for _, other := range []manifest.Tree{base, own} {
-		for _, entry := range manifest.Diff(other, merged) {
-			if isListed[entry.Path] {
-				continue
-			}
-			saved := &pb.SavedPath{Entry: entry.ToProto()}
-			if entry.HasSameContent(head.Get(entry.Path)) {
-				saved.BaseGeneration = headGeneration
-			} else {
-				saved.Diverged = !entry.HasSameContent(base.Get(entry.Path))
-			}
-			isListed[entry.Path], savedPaths = true, append(savedPaths, saved)
-		}
-	}
-	slices.SortFunc(savedPaths, func(a, b *pb.SavedPath) int { return slices.Compare(a.GetEntry().GetPath(), b.GetEntry().GetPath()) })
-	return savedPaths
-}
-
 // getForkMerge returns nil unless p is a fork. p may be nil.
 func (p *Proposal) getForkMerge() *pb.ForkMerge {
 	if p == nil {
 		return nil
 	}
 	return p.forkMerge
+}
+
+// checkForkIsComplete rejects the merge of a fork that would leave out more than outputs. Its mark would cover the rest, as if that were saved.
+func (c *commit) checkForkIsComplete(ctx context.Context) error {
+	if c.proposal.getForkMerge() == nil {
+		return nil
+	}
+	excludedPaths := c.listExcludedPaths()
+	for change := range c.changes.All() { // A merge of an earlier release may have skipped the path, so only the source generation shows that it is not new.
+		path, isFile := change.After.Path, change.After.Exists() && change.After.Kind != manifest.Directory
+		if isFile && change.Group == nil && !c.base.Tree().Get(path).Exists() && isCoveredByExclude(c.rules, c.capture.Included, path, false) {
+			excludedPaths = append(excludedPaths, path)
+		}
+	}
+	if len(excludedPaths) > 0 {
+		return apierror.New(apierror.InvalidArgument, "%s is not merged, because a fork is merged completely, and the path rules exclude %q: "+
+			"repeat the merge with --save %[2]q, or delete that path in the fork", c.proposal.name, excludedPaths[0])
+	}
+	if len(c.private.Reasons) > 0 {
+		return apierror.New(apierror.InvalidArgument, "%s is not merged, because a fork is merged completely, and %q belongs to a private Git checkout: "+
+			"switch the fork back to the workspace's branch, or repeat the merge with --save for its .git directory", c.proposal.name, sortKeys(c.private.Reasons)[0])
+	}
+	reasons := map[string]string{}
+	for path, saved := range c.saved {
+		if entry := c.capture.Tree.Get(path); saved.diverged && entry.Kind == manifest.File && c.capture.Included.Contains(path) && c.outputs.IsRegenerable(entry) {
+			reasons[path] = "an earlier merge may have omitted this output, so its common ancestor is unknown"
+		}
+	}
+	return c.newStaleError(ctx, reasons, headTree{generation: c.state.GetLastGeneration()}, "Merge without --save for it, or save it with `snapws put`.")
 }
 
 // markUnchangedFork moves the mark after a merge that had nothing to write, so that the next one does not offer those changes again.

@@ -111,5 +111,6 @@ func (l *mergeLoop) adoptGitMerge(m *merge.Merger, generation manifest.Generatio
 		precondition.BaseGeneration = max(precondition.BaseGeneration, uint64(generation))
 	}
 	// The mount keeps its saved entries of these, and so needs no copy of their content.
+	l.unlistedPaths = append(l.unlistedPaths, m.DroppedRefreshes...)
 	l.changes = slices.DeleteFunc(l.changes, func(listed changeset.ListedChange) bool { return slices.Contains(m.DroppedRefreshes, listed.GetPath()) })
 }

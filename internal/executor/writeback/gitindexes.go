@@ -20,7 +20,11 @@ type indexConversion struct{ captured, stored manifest.Entry }
 // findChanges returns the changes in path order. It leaves out and lists what applyStoreRules does.
 // Afterwards capture has Git's indexes in their stored form.
 func (l *CommitState) findChanges(ctx context.Context, capture *snapshot.Capture) (changeset.List, []*pb.SkippedPath, error) {
+	if err := l.convertReleasedOmissions(ctx); err != nil {
+		return nil, nil, err
+	}
 	l.outputs = l.newOutputs(ctx, capture, l.rules)
+	l.unlistedPaths = nil
 	var indexes []manifest.Entry
 	changes := removeUnselectedIndexes(capture, changeset.ListContentChanges(l.savedTree, capture.Tree))
 	changes = slices.DeleteFunc(changes, func(listed changeset.ListedChange) bool {

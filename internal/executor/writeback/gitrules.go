@@ -30,8 +30,21 @@ func (l *CommitState) newOutputs(ctx context.Context, capture *snapshot.Capture,
 	return changeset.NewOutputs(ctx, rules, base, l.newSavedSource(), gitindex.Source{Tree: capture.Tree, ReadChunk: capture.ReadChunk})
 }
 
-// findCommittedChanges is findSavableChanges without the private checkouts. A checkpoint, a rebase and a commit to a fork keep those.
+// findCommittedChanges is findSharedChanges without the outputs that an earlier omission covers.
 func (l *CommitState) findCommittedChanges(
+	ctx context.Context, capture *snapshot.Capture,
+) (changeset.List, []*pb.SkippedPath, changeset.PrivateCheckouts, error) {
+	changes, skipped, private, err := l.findSharedChanges(ctx, capture)
+	if err != nil {
+		return changes, skipped, private, err
+	}
+	isOmitted, err := l.findOmittedOutputs(ctx, capture, changes)
+	changes, omitted := removeOmittedOutputs(changes, isOmitted)
+	return changes, append(skipped, omitted...), private, err
+}
+
+// findSharedChanges is findSavableChanges without the private checkouts. A checkpoint, a rebase and a commit to a fork keep those.
+func (l *CommitState) findSharedChanges(
 	ctx context.Context, capture *snapshot.Capture,
 ) (changes changeset.List, skipped []*pb.SkippedPath, private changeset.PrivateCheckouts, err error) {
 	if changes, skipped, err = l.findSavableChanges(ctx, capture); err != nil || !l.rules.HasPrivateCheckout() || l.sentPaths != nil {

@@ -20,6 +20,8 @@ import (
 // readerReasonPrefix starts the reason for each skipped change of a group that was only read.
 const readerReasonPrefix = "left by a reader of "
 
+const lockReasonPrefix = "a lock file of "
+
 // classifier is a pathrules.Classifier that reads headers from a capture. Its results hold only if readErr is nil afterwards.
 type classifier struct {
 	*pathrules.Classifier
@@ -109,6 +111,8 @@ func (l *CommitState) applyStoreRules(ctx context.Context, capture *snapshot.Cap
 			return false
 		case class.Role != pathrules.GitIndex && listed.Expand().After.Exists():
 			skipped = append(skipped, &pb.SkippedPath{Path: []byte(path), Reason: readerReasonPrefix + class.Store})
+		default:
+			l.unlistedPaths = append(l.unlistedPaths, path)
 		}
 		return true
 	})
@@ -136,7 +140,7 @@ func (l *CommitState) findPlainChanges(ctx context.Context, capture *snapshot.Ca
 }
 
 func newSkippedLock(path string, class pathrules.Class) *pb.SkippedPath {
-	return &pb.SkippedPath{Path: []byte(path), Reason: "a lock file of " + class.Store}
+	return &pb.SkippedPath{Path: []byte(path), Reason: lockReasonPrefix + class.Store}
 }
 
 // RemoveLockFiles returns what an import of capture saves, and the lock files that it leaves out.

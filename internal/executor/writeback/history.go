@@ -3,7 +3,6 @@ package writeback
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/commitfsm"
@@ -27,12 +26,21 @@ func (l *CommitState) IsHistoryStored(ctx context.Context) (bool, error) {
 		}
 		return err == nil, err
 	}
-	request := &pb.ReadLogRequest{Workspace: l.record.GetWorkspace().GetName(), BeforeGeneration: newest.Generation + 1, Limit: 1}
-	response, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.ReadLog, request)
+	storedID, err := l.readGenerationID(ctx, newest.Generation)
 	if apierror.HasCode(err, apierror.NotFound) || apierror.IsWrongCell(err) { // The cell can have lost the whole namespace.
 		return false, nil
 	}
-	return slices.ContainsFunc(response.GetGenerations(), func(info *pb.GenerationInfo) bool { return newest.IsStoredAs(ComputeGenerationID(info)) }), err
+	return storedID != nil && newest.IsStoredAs(storedID), err
+}
+
+// readGenerationID returns the ID of generation, or nil if that is not retained.
+func (l *CommitState) readGenerationID(ctx context.Context, generation uint64) ([]byte, error) {
+	request := &pb.ReadLogRequest{Workspace: l.record.GetWorkspace().GetName(), BeforeGeneration: generation + 1, Limit: 1}
+	response, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.ReadLog, request)
+	if len(response.GetGenerations()) == 0 || response.GetGenerations()[0].GetGeneration() != generation {
+		return nil, err
+	}
+	return ComputeGenerationID(response.GetGenerations()[0]), err
 }
 
 // RestorePin pins the base of a readmitted mount again, once storage has released its earlier pin. It does nothing if that pin

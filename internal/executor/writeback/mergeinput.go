@@ -17,8 +17,7 @@ func (l *CommitState) newMergeMount(capture *snapshot.Capture, optional *changes
 		ReadOwn: func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
 			return readCaptured(ctx, capture, entry)
 		},
-		IsDiverged: func(path string) bool { return l.saved[path].diverged },
-		Optional:   optional, ListRequiredUpstream: l.listRequiredUpstream, Memory: l.mergeBytes, MaxBytes: getMaxMergeBytes(),
+		Optional: optional, ListRequiredUpstream: l.listRequiredUpstream, Memory: l.mergeBytes, MaxBytes: getMaxMergeBytes(),
 	}
 	if capture.Selection != nil {
 		input.IsSelected = capture.Selection.Contains

@@ -104,11 +104,6 @@ func (c *commit) checkOmittedPaths() error {
 	return nil
 }
 
-// isPossibleTarget reports whether the output at path yields only to upstream's change of that path, because it may be a moved file.
-func (c *commit) isPossibleTarget(path string) bool {
-	return c.optional.SavesCacheFiles && c.outputs.IsPartlySavable(path)
-}
-
 // addTargetScopes makes the unchanged targets dependencies, because their content replaces that of a deleted file.
 func (c *commit) addTargetScopes() {
 	paths := slices.Compact(slices.Sorted(slices.Values(c.unchangedTargets)))
@@ -157,30 +152,4 @@ func (c *commit) annotateMoveConflict(err error) error {
 		return err
 	}
 	return c.newConflictError(apierror.From(err).Conflicts, map[string]string{"": reasonUntracedMove}, "")
-}
-
-// findPossibleTargets returns merge.RebaseInput.IsPossibleTarget.
-func (l *CommitState) findPossibleTargets(ctx context.Context, changes changeset.List, moves changeset.Moves) (map[string]bool, error) {
-	if !moves.HasUnknownTarget() {
-		return nil, nil
-	}
-	var paths []string
-	for c := range changes.All() {
-		path, wasOmitted := c.After.Path, false
-		for ancestor := range manifest.Ancestors(path + "/") {
-			wasOmitted = wasOmitted || l.saved[ancestor].diverged && l.outputs.IsRegenerablePath(ancestor)
-		}
-		if wasOmitted && c.Group == nil && c.After.Exists() && c.After.Kind != manifest.Directory && !changeset.IsToolState(path) {
-			paths = append(paths, path)
-		}
-	}
-	head, err := l.readHead(ctx, paths)
-	if err != nil {
-		return nil, err
-	}
-	isPossibleTarget := map[string]bool{}
-	for _, path := range paths {
-		isPossibleTarget[path] = head.entries[path].changedGeneration <= l.getBaseGeneration(path)
-	}
-	return isPossibleTarget, nil
 }

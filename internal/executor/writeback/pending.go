@@ -89,10 +89,15 @@ func (o *operation) sendAttempt(ctx context.Context, send commitfsm.Send) commit
 	if result == nil {
 		return commitfsm.SendFailed{Err: err, IsUnsent: send.IsFirst && !apierror.HasCode(err, apierror.OutcomeUnknown)}
 	}
-	if send.IsFirst && result.GetError() == nil && !result.GetReplayed() {
+	if send.IsFirst && result.GetError() == nil && !result.GetReplayed() && !o.hasOmissions(result) {
 		o.savedTree = o.buildSavedTree() // The saved entries are then in place already.
 	}
 	return o.convertResult(result)
+}
+
+// hasOmissions reports whether result, which accepts the pending attempt, leaves some of its changes unsaved.
+func (l *CommitState) hasOmissions(result *pb.Result) bool {
+	return result.GetOmissions().GetOmitsRegenerable() || l.protocol.Attempt().GetOmitsOutputs()
 }
 
 // proposePending returns a result, accepting or refusing, or else an error.
@@ -147,6 +152,7 @@ func (l *CommitState) saveAcceptedPaths(result *pb.Result, response *pb.CommitRe
 			update.State.CopyGroups = commitfsm.LeaveCopyGroups(l.GetCopyGroups())
 		}
 	}
+	update.State.OmitsOutputs = update.State.OmitsOutputs || l.hasOmissions(result)
 	if err := l.savePendingPages(result, response); err != nil {
 		return mountstore.Update{}, err
 	}
@@ -174,7 +180,7 @@ func (l *CommitState) savePendingPages(result *pb.Result, response *pb.CommitRes
 		}
 		update := mountstore.Update{SavedPaths: applyResult(page, result, response)}
 		writes.Go(func() error { return l.store.Apply(l.mountID, update, mountstore.Deferred) })
-		additions.Go(func() error { return l.addSaved(page) })
+		additions.Go(func() error { return l.addSaved(update.SavedPaths) })
 	}
 	return errors.Join(writes.Wait(), additions.Wait())
 }

@@ -74,11 +74,9 @@ func TestPendingCommitOutcomes(t *testing.T) {
 		lastGeneration uint64
 		isKept         bool
 	}{
-		"accepted": {&pb.Result{Generation: generation}, &savedPath{baseGeneration: 5}, 5, true},
-		"omitted": {
-			&pb.Result{Generation: generation, Omissions: &pb.Omissions{OmitsRegenerable: true}}, &savedPath{diverged: true}, 5, true,
-		},
-		"wholly omitted":       {&pb.Result{Omissions: &pb.Omissions{OmitsRegenerable: true, IsComplete: true}}, &savedPath{diverged: true}, 0, true},
+		"accepted":             {&pb.Result{Generation: generation}, &savedPath{baseGeneration: 5}, 5, true},
+		"omitted":              {&pb.Result{Generation: generation, Omissions: &pb.Omissions{OmitsRegenerable: true}}, nil, 5, true},
+		"wholly omitted":       {&pb.Result{Omissions: &pb.Omissions{OmitsRegenerable: true, IsComplete: true}}, nil, 0, true},
 		"key of another mount": {&pb.Result{Generation: generation, Replayed: true}, nil, 0, true},
 		"conflict":             {refuse(apierror.Conflict), nil, 0, true},
 		"expired":              {refuse(apierror.UploadExpired), nil, 0, false},
@@ -94,6 +92,7 @@ func TestPendingCommitOutcomes(t *testing.T) {
 				require.Equal(t, c.lastGeneration, l.state.GetLastGeneration())
 				require.Equal(t, c.isKept, l.protocol.Outcome() != nil || l.state.GetOpenRequest().GetConflict() != nil)
 				require.NotNil(t, l.DescribeUnacknowledged(), "the result or the request stays until it is acknowledged")
+				require.Equal(t, c.result.GetOmissions().GetOmitsRegenerable(), l.state.GetOmitsOutputs())
 				if c.expected == nil {
 					require.Zero(t, l.savedTree.Len())
 					continue
@@ -154,4 +153,26 @@ func TestFailedWriteOfAPendingCommitIsAnUnknownOutcome(t *testing.T) {
 	_, err = l.send(t.Context(), &pb.PendingCommit{Command: &pb.Command{}}, 0, nil)
 	require.True(t, apierror.HasCode(err, apierror.OutcomeUnknown), err)
 	require.True(t, reopenCommitState(t, l.Writer).HasPending(), "the primary has the record")
+}
+
+func TestOmissionsOfAnEarlierReleaseBecomeUnsaved(t *testing.T) {
+	l := newPendingState(t, 0)
+	var records []*pb.SavedPath
+	for path, kind := range map[string]manifest.Kind{
+		"__pycache__": manifest.Directory, "__pycache__/a": manifest.File, ".pytest_cache": manifest.Directory, "merged": manifest.File,
+	} {
+		records = append(records, &pb.SavedPath{Entry: manifest.Entry{Path: path, Kind: kind}.ToProto(), Diverged: true})
+	}
+	records = append(records, &pb.SavedPath{Entry: manifest.Entry{Path: ".pytest_cache/saved", Kind: manifest.File}.ToProto(), BaseGeneration: 2})
+	require.NoError(t, l.store.Apply(l.mountID, mountstore.Update{State: &pb.CommitState{}, SavedPaths: records}, mountstore.Synced))
+	l = reopenCommitState(t, l.Writer)
+	require.NoError(t, l.convertReleasedOmissions(t.Context()))
+	for _, l := range []*CommitState{l, reopenCommitState(t, l.Writer)} {
+		var paths []string
+		for entry := range l.savedTree.All() {
+			paths = append(paths, entry.Path)
+		}
+		require.Equal(t, []string{".pytest_cache", ".pytest_cache/saved", "merged"}, paths)
+		require.True(t, l.state.GetOmitsOutputs())
+	}
 }

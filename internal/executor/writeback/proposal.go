@@ -126,11 +126,7 @@ func (p *Proposal) readChunk(ctx context.Context, entry manifest.Entry, index in
 
 // GetVisibleTree returns the proposal's content without its excluded paths.
 func (p *Proposal) GetVisibleTree(ctx context.Context) (manifest.Tree, error) {
-	return p.removeExcludedPaths(ctx, p.tree, manifest.Tree{})
-}
-
-// removeExcludedPaths returns tree without the paths that a commit of it would exclude, apart from those that retained has.
-func (p *Proposal) removeExcludedPaths(ctx context.Context, tree, retained manifest.Tree) (manifest.Tree, error) {
+	tree := p.tree
 	if !p.state.rules.HasExcludeRules() {
 		return tree, nil
 	}
@@ -143,9 +139,7 @@ func (p *Proposal) removeExcludedPaths(ctx context.Context, tree, retained manif
 	}
 	var deletions []manifest.Entry
 	for _, path := range sortKeys(isHidden) {
-		if !retained.Get(path).Exists() {
-			deletions = append(deletions, manifest.Entry{Path: path})
-		}
+		deletions = append(deletions, manifest.Entry{Path: path})
 	}
 	return tree.Apply(deletions), err
 }

@@ -133,8 +133,10 @@ func (p *Proposal) downloadChanges(ctx context.Context, request *pb.CommitReques
 	}
 	var refs []chunk.Ref
 	var byteCount int64
+	outputs := p.state.newOutputs(ctx, p.newCapture(), p.state.rules)
 	for change := range changes.All() {
-		if !change.Before.Exists() && isCoveredByExclude(p.state.rules, overrides, change.After.Path, false) {
+		isOmitted := p.state.state.GetOmitsOutputs() && !overrides.Contains(change.After.Path) && outputs.IsRegenerableChange(change)
+		if isOmitted || !change.Before.Exists() && isCoveredByExclude(p.state.rules, overrides, change.After.Path, false) {
 			continue
 		}
 		for _, ref := range change.After.AllChunks() {

@@ -39,7 +39,12 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 		return nil, err
 	}
 	capture = new(*capture) // The caller's keeps the indexes that the mount has.
-	changes, skipped, err := l.findChanges(ctx, capture)
+	capture.Included = l.getUnsavedSelection()
+	ownChanges, skipped, err := l.findChanges(ctx, capture)
+	if err != nil {
+		return nil, err
+	}
+	changes, omitted, err := l.dropOmittedOutputs(ctx, capture, ownChanges, func(path string) bool { return choices.Get(path) == merge.Ours })
 	if err != nil {
 		return nil, err
 	}
@@ -67,10 +72,6 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 	if err != nil {
 		return nil, err
 	}
-	isPossibleTarget, err := l.findPossibleTargets(ctx, changes, moves)
-	if err != nil {
-		return nil, err
-	}
 	own := l.newMergeMount(capture, l.findOptionalChanges(capture, changes, moves))
 	defer func() {
 		if err != nil {
@@ -80,11 +81,12 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 	m := own.NewMerger(request.GetMerge(), head.Tree(), func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
 		return readFile(entry, func(index int) ([]byte, error) { return head.ReadChunk(ctx, entry.GetChunk(index), nil) })
 	})
+	m.YieldsOutputs = l.state.GetOmitsOutputs()
 	classifier := newClassifier(ctx, l.rules, capture, capture.Tree, l.savedTree, m.Head)
 	err = m.Rebase(ctx, merge.RebaseInput{
 		Changes: changes.All(), Choices: choices, Classifier: classifier.Classifier, ReplacedDirectories: replacedDirectories,
 		IsReplayed: listCoveredPaths(l.state.GetSuperseding()), RevertedReplays: l.listRevertedReplays(capture, l.listUndonePaths(capture, changes)),
-		ForgottenPaths: sortKeys(committed), IsPossibleTarget: isPossibleTarget,
+		ForgottenPaths: sortKeys(committed),
 	})
 	if err := cmp.Or(err, classifier.readErr, l.outputs.GetError()); err != nil {
 		return nil, err
@@ -102,10 +104,10 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 	if len(m.Unresolved) > 0 {
 		return nil, l.newUnresolvedError(ctx, m, next.getGeneration(), advice)
 	}
-	plan = &RebasePlan{ReadChunk: l.explainCollected(m.ReadChunk), Skipped: slices.Concat(listSkipped(capture), skipped, m.Skipped), Close: own.Close}
+	plan = &RebasePlan{ReadChunk: l.explainCollected(m.ReadChunk), Skipped: slices.Concat(listSkipped(capture), skipped, omitted, m.Skipped), Close: own.Close}
 	// Storage has the deletion of a directory that is not saved. One that the head has there is another commit's, and the rebase has merged it.
 	replacedHere = slices.DeleteFunc(replacedHere, func(path string) bool { return l.savedTree.Get(path).Kind != manifest.Directory })
-	plan.replacedDirectories, plan.capturedTree, plan.ownChanges, plan.moves = replacedHere, capture.Tree, changes, moves
+	plan.replacedDirectories, plan.capturedTree, plan.ownChanges, plan.moves = replacedHere, capture.Tree, ownChanges, moves
 	for _, entry := range m.ListEntries() {
 		if !entry.HasSameContent(m.Head.Get(entry.Path)) {
 			plan.Changes = append(plan.Changes, entry)

@@ -65,7 +65,7 @@ func (c *commit) sendWithoutPayload(ctx context.Context, p *proposal, arguments 
 	command := c.storage.NewCommand()
 	command.RequestKey, command.RequestArguments = c.request.GetRequestKey(), arguments
 	command.Operation = &pb.Command_Commit{Commit: &pb.Commit{WorkspaceId: c.workspaceID.Bytes(), UnchangedGeneration: unchangedGeneration}}
-	pending := &pb.PendingCommit{Command: command, Response: c.newResponse(p)}
+	pending := &pb.PendingCommit{Command: command, Response: c.newResponse(p), OmitsOutputs: p.omitsOutputs}
 	pageBytes, err := c.addPendingPaths(pending, c.addDirectoryIDs(p.savedPaths))
 	if err != nil {
 		return nil, err
@@ -75,6 +75,9 @@ func (c *commit) sendWithoutPayload(ctx context.Context, p *proposal, arguments 
 
 // finishUnchanged ends a commit that has nothing to write. It has changes only if a merge has resolved them all.
 func (c *commit) finishUnchanged(ctx context.Context, p *proposal) (*pb.CommitResponse, error) {
+	if err := c.checkDispositions(p); err != nil {
+		return nil, err
+	}
 	if len(c.changes) > 0 || !c.mayBeRepeat() {
 		if err := c.checkUnchangedCommit(ctx); err != nil {
 			return nil, err
@@ -91,7 +94,8 @@ func (c *commit) finishUnchanged(ctx context.Context, p *proposal) (*pb.CommitRe
 	}
 	savedPaths := slices.Collect(c.addDirectoryIDs(p.savedPaths))
 	duplicates := removeCoveredPaths(c.protocol.Duplicates(), func(path string) bool { _, isSaved := c.changes.Find(path); return isSaved })
-	update := mountstore.Update{State: c.state, SavedPaths: savedPaths, RequestKey: key, Response: response}
+	update := mountstore.Update{State: c.newState(), SavedPaths: savedPaths, RequestKey: key, Response: response}
+	update.State.OmitsOutputs = update.State.OmitsOutputs || p.omitsOutputs
 	// The sync that closes a request with a key covers this write.
 	return response, c.updateProtocol(c.protocol.WithDuplicates(duplicates), update, mountstore.Durability(key == ""))
 }

@@ -257,10 +257,10 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 	for change := range l.changes.All() {
 		switch path := change.After.Path; {
 		case l.isGitChange(change):
-		case l.request.GetMerge() == pb.MergeMode_MERGE_MODE_NONE && l.optional.Contains(path):
+		case l.optional.Contains(path):
 			// Another commit came first, so storage would omit it.
 			m.Skipped = append(m.Skipped, &pb.SkippedPath{Path: []byte(path), Reason: reasonStaleRegenerable})
-		case !l.isStale(head, path), l.isPossibleTarget(path) && head.entries[path].changedGeneration <= l.getBaseGeneration(path):
+		case !l.isStale(head, path):
 			m.Entries[path] = change.After
 		default:
 			if err := m.MergeChange(ctx, change); err != nil {
@@ -292,7 +292,18 @@ func (l *mergeLoop) newMergedProposal(m *merge.Merger, head *headReading) *propo
 		}
 		return w
 	})
-	savedPaths := convertAll(l.changes.All(), func(c changeset.Change) *pb.SavedPath {
+	// An output that yields stays unsaved, and is optional from then on. The deletion of one never is, so it counts as merged.
+	isOmitted := map[string]bool{}
+	for _, skipped := range m.Skipped {
+		if path := string(skipped.GetPath()); l.optional.Contains(path) || l.optional.MayYield(path) && l.capture.Tree.Get(path).Exists() {
+			isOmitted[path] = true
+		}
+	}
+	merged := l.changes
+	if len(isOmitted) > 0 {
+		merged = slices.DeleteFunc(slices.Clone(merged), func(listed changeset.ListedChange) bool { return isOmitted[listed.GetPath()] })
+	}
+	savedPaths := convertAll(merged.All(), func(c changeset.Change) *pb.SavedPath {
 		path := c.After.Path
 		saved := &pb.SavedPath{Entry: c.After.ToProto()}
 		// The precondition of a Git directory proves that the new generation has the entries that were left as they are.
@@ -302,5 +313,5 @@ func (l *mergeLoop) newMergedProposal(m *merge.Merger, head *headReading) *propo
 		}
 		return saved
 	})
-	return &proposal{writes: writes, savedPaths: savedPaths, skipped: m.Skipped, read: m.ReadChunk}
+	return &proposal{writes: writes, savedPaths: savedPaths, skipped: m.Skipped, read: m.ReadChunk, omitsOutputs: len(isOmitted) > 0, isMerged: true}
 }

@@ -103,7 +103,6 @@ func (c *commit) planTimes(ctx context.Context) error {
 	}
 	c.rankTimes()
 	c.addDirectoryTimes()
-	c.addOmittedDeletions()
 	slices.SortFunc(c.times.added, func(a, b upload.Write) int { return strings.Compare(a.Entry.Path, b.Entry.Path) })
 	c.times.outputInputs = classifier.ListInputs()
 	return classifier.Err
@@ -195,33 +194,6 @@ func (c *commit) addDirectoryTimes() {
 	for path, role := range roles {
 		if _, isChanged := c.changes.Find(path); !isChanged && c.capture.Tree.Get(path).Kind == manifest.Directory {
 			c.addTimeWrite(c.capture.Tree.Get(path), role)
-		}
-	}
-}
-
-// addOmittedDeletions repeats the deletions that storage omitted from an earlier commit, once their directory is removed.
-func (c *commit) addOmittedDeletions() {
-	isRemoved := map[string]bool{}
-	for change := range c.changes.All() {
-		// Storage may still have a directory where it omitted the mount's change.
-		mayBeDirectory := change.Before.Kind == manifest.Directory || c.saved[change.After.Path].diverged
-		isRemoval := mayBeDirectory && change.After.Kind != manifest.Directory
-		if isRemoval && c.times.getRole(change.After) != changeset.RoleRegenerable && !c.isGitChange(change) {
-			isRemoved[change.After.Path] = true
-		}
-	}
-	if len(isRemoved) == 0 {
-		return
-	}
-	for path, saved := range c.saved {
-		if !saved.diverged || c.savedTree.Get(path).Exists() {
-			continue
-		}
-		for ancestor := range manifest.Ancestors(path) {
-			if isRemoved[ancestor] {
-				c.times.added = append(c.times.added, upload.Write{Entry: manifest.Entry{Path: path}, BaseGeneration: c.getBaseGeneration(path)})
-				break
-			}
 		}
 	}
 }
@@ -342,10 +314,10 @@ func (c *commit) commitTimes(ctx context.Context) (*pb.CommitResponse, error) {
 	return response, err
 }
 
-// applyResult updates the saved paths of an accepted commit, and adds what storage omitted to the response.
+// applyResult returns the paths that an accepted commit has saved, and adds what storage omitted to the response.
 // A path's base advances only if storage took its content verbatim.
 func applyResult(savedPaths []*pb.SavedPath, result *pb.Result, response *pb.CommitResponse) []*pb.SavedPath {
-	omissions := result.GetOmissions()
+	omissions, accepted := result.GetOmissions(), make([]*pb.SavedPath, 0, len(savedPaths))
 	for _, saved := range savedPaths {
 		isOmitted := saved.GetRole() == changeset.RoleRegenerable && omissions.GetOmitsRegenerable()
 		if isOmitted {
@@ -356,12 +328,13 @@ func applyResult(savedPaths []*pb.SavedPath, result *pb.Result, response *pb.Com
 		switch {
 		case saved.GetIsTimeOnly(), saved.GetDiverged():
 		case isOmitted:
-			saved.Diverged = true
+			continue
 		case !omissions.GetIsComplete():
 			saved.BaseGeneration = result.GetGeneration().GetGeneration()
 		}
+		accepted = append(accepted, saved)
 	}
-	return savedPaths
+	return accepted
 }
 
 func listYieldedTimes(result *pb.Result) (skipped []*pb.SkippedPath) {

@@ -114,10 +114,7 @@ func (l *CommitState) readHeadTree(ctx context.Context) (head headTree, _ error)
 func (l *CommitState) listUpstreamChanges(head headTree) iter.Seq2[manifest.Entry, manifest.Entry] {
 	return func(yield func(saved, upstream manifest.Entry) bool) {
 		for saved, upstream := range manifest.Diff(l.savedTree, head.Tree) {
-			// Storage omits only regenerable changes. Any other path has the base's content again because a commit has reverted it.
-			isOmitted := l.saved[saved.Path].diverged && upstream.HasSameContent(l.base.Tree().Get(saved.Path)) &&
-				l.outputs.IsRegenerablePath(saved.Path)
-			if !saved.HasSameContent(upstream) && !isOmitted && !yield(saved, upstream) {
+			if !saved.HasSameContent(upstream) && !yield(saved, upstream) {
 				return
 			}
 		}

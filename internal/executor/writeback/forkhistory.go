@@ -1,0 +1,110 @@
+package writeback
+
+import (
+	"slices"
+
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// A forkHistory gives the saved paths of a mount that has made all merges of a fork.
+//
+// A merge saves every change of the fork or is rejected, except that it can omit outputs. So merged is the common ancestor of each path
+// that a commit has changed since base. A path that none has changed has not been saved, whatever merged has.
+type forkHistory struct {
+	// base is the source generation, merged the fork at its mark, own the fork's head, and head that of the source.
+	base, merged, own, head manifest.Tree
+	headGeneration          uint64
+	// getChangedGeneration returns the last generation of the source that changed the content of a path of listAmbiguousPaths.
+	getChangedGeneration func(path string) uint64
+}
+
+// mayBeUnsaved reports whether the head has the base's content in place of entry, which is one of merged.
+func (h *forkHistory) mayBeUnsaved(entry manifest.Entry) bool {
+	upstream := h.head.Get(entry.Path)
+	return !upstream.HasSameContent(entry) && upstream.HasSameContent(h.base.Get(entry.Path))
+}
+
+// hasHistory reports whether storage has the history of path. It has none below a path that is no directory.
+func (h *forkHistory) hasHistory(path string) bool {
+	parent, _ := manifest.SplitPath(path)
+	return parent == "" || h.head.Get(parent).Kind == manifest.Directory
+}
+
+// hasContendedTime reports whether the fork has changed only the time of entry, which is one of merged, and the head has another time too.
+func (h *forkHistory) hasContendedTime(entry manifest.Entry) bool {
+	own, upstream := h.own.Get(entry.Path), h.head.Get(entry.Path)
+	return entry.Kind != manifest.Directory && own.HasSameContent(entry) && upstream.HasSameContent(entry) && !own.Equal(entry) && !upstream.Equal(entry)
+}
+
+// listAmbiguousPaths returns the paths that the trees alone do not decide.
+func (h *forkHistory) listAmbiguousPaths() (paths []string) {
+	for _, entry := range manifest.Diff(h.base, h.merged) {
+		if h.mayBeUnsaved(entry) && h.hasHistory(entry.Path) {
+			paths = append(paths, entry.Path)
+		}
+	}
+	for _, entry := range manifest.Diff(h.own, h.merged) {
+		if h.hasContendedTime(entry) {
+			paths = append(paths, entry.Path)
+		}
+	}
+	return paths
+}
+
+// removeUnsavedChanges gives merged the base's entry at each path that no commit has changed since baseGeneration. It reports whether there was one.
+func (h *forkHistory) removeUnsavedChanges(baseGeneration uint64) bool {
+	var originals []manifest.Entry
+	isUnsaved := map[string]bool{}
+	for original, entry := range manifest.Diff(h.base, h.merged) {
+		if !h.mayBeUnsaved(entry) {
+			continue
+		}
+		parent, _ := manifest.SplitPath(entry.Path)
+		hasParent := parent == "" || isUnsaved[parent] || h.merged.Get(parent).Kind == manifest.Directory
+		isUnchanged := isUnsaved[parent]
+		if h.hasHistory(entry.Path) {
+			isUnchanged = h.getChangedGeneration(entry.Path) <= baseGeneration
+		}
+		if isUnchanged && hasParent {
+			isUnsaved[entry.Path], originals = true, append(originals, original)
+		}
+	}
+	h.merged = h.merged.Apply(originals)
+	return len(originals) > 0
+}
+
+// hasOtherCommit reports whether the head has content that is neither the base's nor the fork's.
+func (h *forkHistory) hasOtherCommit() bool {
+	for original, upstream := range manifest.Diff(h.base, h.head) {
+		if !upstream.HasSameContent(original) && !upstream.HasSameContent(h.merged.Get(upstream.Path)) {
+			return true
+		}
+	}
+	return false
+}
+
+// listSavedPaths bases a path whose merged content the head has on the head. Any other one that differs from base has diverged.
+func (h *forkHistory) listSavedPaths() (savedPaths []*pb.SavedPath) {
+	isListed := map[string]bool{}
+	// The second difference has the paths that the merges changed and changed back.
+	for _, other := range []manifest.Tree{h.base, h.own} {
+		for _, entry := range manifest.Diff(other, h.merged) {
+			if isListed[entry.Path] {
+				continue
+			}
+			saved := &pb.SavedPath{Entry: entry.ToProto()}
+			switch {
+			case h.hasContendedTime(entry): // With this base, the time yields to that of another commit, and not to one of the merges.
+				saved.BaseGeneration = min(h.getChangedGeneration(entry.Path), h.headGeneration)
+			case entry.HasSameContent(h.head.Get(entry.Path)):
+				saved.BaseGeneration = h.headGeneration
+			default:
+				saved.Diverged = !entry.HasSameContent(h.base.Get(entry.Path))
+			}
+			isListed[entry.Path], savedPaths = true, append(savedPaths, saved)
+		}
+	}
+	slices.SortFunc(savedPaths, func(a, b *pb.SavedPath) int { return slices.Compare(a.GetEntry().GetPath(), b.GetEntry().GetPath()) })
+	return savedPaths
+}
