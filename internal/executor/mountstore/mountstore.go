@@ -9,7 +9,9 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,9 +25,9 @@ import (
 )
 
 const (
-	formatVersion = "1"
-	// pagedFormatVersion replaces formatVersion with the first page of a pending commit, which earlier builds would ignore.
-	pagedFormatVersion = "2"
+	formatVersion = 1
+	// The version rises with the first page of a pending commit, and with the first value in pieces. Earlier builds would misread those.
+	pagedFormatVersion, piecesFormatVersion = 2, 3
 	// maxPointDeletions is the number of a mount's keys above which one range tombstone is cheaper.
 	maxPointDeletions = 4096
 	// deferredSyncDelay bounds how long a Deferred write waits for another write's fsync.
@@ -52,6 +54,7 @@ const (
 	tagPendingPage = 'g' // The suffix is the page's index.
 	tagResponse    = 'k' // The suffix is a request key.
 	tagSavedPath   = 'p' // The suffix is a path.
+	tagPiece       = 'z' // The suffix is a value's ID and the piece's offset.
 )
 
 // Durability says when a write reaches the disk.
@@ -71,6 +74,10 @@ type Store struct {
 	directory  string
 
 	cachedNameWrites singleflight.Group
+
+	// versionMutex serializes the writes of version.
+	versionMutex sync.Mutex
+	version      atomic.Int64
 
 	// closing keeps the timer's Sync and Close apart.
 	closing sync.RWMutex
@@ -111,20 +118,37 @@ func Open(filesystem vfs.FS, directory string) (*Store, error) {
 		return nil, fmt.Errorf("open the mount store %q: %w", directory, err)
 	}
 	s := &Store{database: database, filesystem: filesystem, directory: directory}
-	version, err := s.get([]byte(versionKey))
-	if version == nil {
-		version = []byte(formatVersion)
+	text, err := s.get([]byte(versionKey))
+	if text == nil {
+		text = []byte(strconv.Itoa(formatVersion))
 	}
-	if err == nil && string(version) != formatVersion && string(version) != pagedFormatVersion {
-		err = fmt.Errorf("the mount store %q has format version %q, and this build reads versions %s and %s", directory, version, formatVersion, pagedFormatVersion)
+	version, _ := strconv.ParseInt(string(text), 10, 64) // 0 is no version.
+	if s.version.Store(version); err == nil && (version < formatVersion || version > piecesFormatVersion) {
+		err = fmt.Errorf("the mount store %q has format version %q, and this build reads versions %d to %d", directory, text, formatVersion, piecesFormatVersion)
 	} else if err == nil && database.sequence == 0 { // The mirror counts only once it has a sequence number.
-		err = s.set(versionKey, string(version))
+		err = s.set(versionKey, string(text))
 	}
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
 	s.timer = time.AfterFunc(deferredSyncDelay, s.syncDeferred)
 	return s, nil
+}
+
+// raiseVersion precedes the first write that needs version.
+func (s *Store) raiseVersion(version int64) error {
+	s.versionMutex.Lock()
+	defer s.versionMutex.Unlock()
+	if s.version.Load() >= version {
+		return nil
+	}
+	err := s.write(Deferred, func(batch *pebble.Batch) error {
+		return batch.Set([]byte(versionKey), strconv.AppendInt(nil, version, 10), nil)
+	})
+	if err == nil {
+		s.version.Store(version)
+	}
+	return err
 }
 
 // BindToCluster records the cluster of a new store, and refuses another one. A cluster that was restored
@@ -160,7 +184,13 @@ func (s *Store) Load() ([]*Mount, error) {
 	}
 	var mounts []*Mount
 	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
-		mounts, err = decodeRow(mounts, iterator.Key(), iterator.Value())
+		key, value := iterator.Key(), iterator.Value()
+		if len(key) > 1+id.Size && key[1+id.Size] == tagCommitState {
+			value, err = s.resolveReference(key, value)
+		}
+		if err == nil {
+			mounts, err = decodeRow(mounts, key, value)
+		}
 	}
 	if err = errors.Join(err, iterator.Close()); err != nil {
 		return nil, fmt.Errorf("load the mount store %q: %w", s.directory, err)
@@ -234,10 +264,16 @@ func (s *Store) Delete(mountID id.Mount) error {
 func (s *Store) Apply(mountID id.Mount, update Update, durability Durability) error {
 	return s.write(durability, func(batch *pebble.Batch) (err error) {
 		if update.State != nil {
-			err = setMessage(batch, makeKey(mountID, tagCommitState, ""), update.State)
+			value, err := proto.Marshal(update.State)
+			if err == nil {
+				err = s.setValue(batch, makeKey(mountID, tagCommitState, ""), value)
+			}
+			if err != nil {
+				return err
+			}
 		}
 		if update.DeletesPendingPages {
-			err = errors.Join(err, batch.DeleteRange(makeKey(mountID, tagPendingPage, ""), makeKey(mountID, tagPendingPage+1, ""), nil))
+			err = s.deletePendingPages(batch, mountID)
 		}
 		for _, saved := range update.SavedPaths {
 			path, metadata := string(saved.GetEntry().GetPath()), saved
@@ -247,7 +283,7 @@ func (s *Store) Apply(mountID id.Mount, update Update, durability Durability) er
 			}
 			err = errors.Join(err, setMessage(batch, makeKey(mountID, tagSavedPath, path), metadata))
 			if saved.GetDiverged() || len(saved.GetContent()) > 0 {
-				err = errors.Join(err, batch.Set(makeKey(mountID, tagContent, path), saved.GetContent(), nil))
+				err = errors.Join(err, s.setValue(batch, makeKey(mountID, tagContent, path), saved.GetContent()))
 			}
 		}
 		if update.RequestKey != "" && update.Response != nil {
@@ -259,7 +295,7 @@ func (s *Store) Apply(mountID id.Mount, update Update, durability Durability) er
 
 // GetContent returns the content that was last stored with path, or nil.
 func (s *Store) GetContent(mountID id.Mount, path string) ([]byte, error) {
-	return s.get(makeKey(mountID, tagContent, path))
+	return s.getValue(makeKey(mountID, tagContent, path))
 }
 
 // GetResponse returns the response that is stored under requestKey, or nil.

@@ -184,10 +184,10 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	filesystem := vfs.NewMem()
 	store, err := Open(filesystem, "state")
 	require.NoError(t, err)
-	require.NoError(t, store.database.Set([]byte(versionKey), []byte("3"), pebble.Sync))
+	require.NoError(t, store.database.Set([]byte(versionKey), []byte("4"), pebble.Sync))
 	require.NoError(t, store.Close())
 	_, err = Open(filesystem, "state")
-	require.ErrorContains(t, err, `format version "3"`)
+	require.ErrorContains(t, err, `format version "4"`)
 }
 
 func TestAnotherClusterIsRefused(t *testing.T) {

@@ -29,16 +29,29 @@ func (s *Store) SetPendingPage(mountID id.Mount, index uint32, savedPaths []*pb.
 		return 0, err
 	}
 	return len(value), s.write(Deferred, func(batch *pebble.Batch) error {
-		if index == 0 {
-			err = batch.Set([]byte(versionKey), []byte(pagedFormatVersion), nil)
-		}
-		return errors.Join(err, batch.Set(makePageKey(mountID, index), value, nil))
+		return errors.Join(s.raiseVersion(pagedFormatVersion), s.setValue(batch, makePageKey(mountID, index), value))
 	})
+}
+
+func (s *Store) deletePendingPages(batch *pebble.Batch, mountID id.Mount) error {
+	start, end := makeKey(mountID, tagPendingPage, ""), makeKey(mountID, tagPendingPage+1, "")
+	err := batch.DeleteRange(start, end, nil)
+	if err != nil || s.version.Load() < piecesFormatVersion {
+		return err
+	}
+	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return err
+	}
+	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
+		err = deletePieces(batch, iterator.Key(), iterator.Value())
+	}
+	return errors.Join(err, iterator.Close())
 }
 
 // GetPendingPage returns a page, which must exist.
 func (s *Store) GetPendingPage(mountID id.Mount, index uint32) ([]*pb.SavedPath, error) {
-	value, err := s.get(makePageKey(mountID, index))
+	value, err := s.getValue(makePageKey(mountID, index))
 	if err != nil {
 		return nil, err
 	}
