@@ -2,13 +2,15 @@
 package gitpatch
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/sha1"
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/rogpeppe/go-internal/diff"
+	"unsafe"
 
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
@@ -68,45 +70,50 @@ func (s Side) computeObjectID() []byte {
 	return hash.Sum(nil)
 }
 
-// NeedsContent reports whether Append needs the content of the files, and not only their entries.
+// NeedsContent reports whether Write needs the content of the files, and not only their entries.
 func (c Change) NeedsContent() bool {
 	return c.Before.Kind != c.After.Kind || !slices.Equal(c.Before.Chunks, c.After.Chunks) || c.Before.Target != c.After.Target
 }
 
-// Append appends the patch of the change to output, which is nothing if Git would see none.
-func (c Change) Append(output []byte) []byte {
+// Write writes the patch of the change, which is nothing if Git would see none. An error of output may show only in its Flush.
+func (c Change) Write(ctx context.Context, output *bufio.Writer) error {
 	beforeMode, afterMode, absent := c.Before.getMode(), c.After.getMode(), Side{Entry: manifest.Entry{Path: c.After.Path}}
 	if beforeMode != 0 && afterMode != 0 && c.Before.Kind != c.After.Kind {
-		output = Change{c.Before, absent, c.IsBinary && c.Before.Kind == manifest.File}.Append(output)
-		return Change{absent, c.After, c.IsBinary && c.After.Kind == manifest.File}.Append(output)
+		return cmp.Or(Change{c.Before, absent, c.IsBinary && c.Before.Kind == manifest.File}.Write(ctx, output),
+			Change{absent, c.After, c.IsBinary && c.After.Kind == manifest.File}.Write(ctx, output))
 	}
 	if beforeMode == afterMode && (beforeMode == 0 || !c.NeedsContent()) {
-		return output
+		return nil
 	}
 	beforeName, afterName, modeSuffix := QuotePath("a/"+c.After.Path), QuotePath("b/"+c.After.Path), ""
-	output = fmt.Appendf(output, "diff --git %s %s\n", beforeName, afterName)
+	fmt.Fprintf(output, "diff --git %s %s\n", beforeName, afterName)
 	switch {
 	case beforeMode == 0:
-		output, beforeName = fmt.Appendf(output, "new file mode %o\n", afterMode), "/dev/null"
+		beforeName = "/dev/null"
+		fmt.Fprintf(output, "new file mode %o\n", afterMode)
 	case afterMode == 0:
-		output, afterName = fmt.Appendf(output, "deleted file mode %o\n", beforeMode), "/dev/null"
+		afterName = "/dev/null"
+		fmt.Fprintf(output, "deleted file mode %o\n", beforeMode)
 	case beforeMode != afterMode:
-		output = fmt.Appendf(output, "old mode %o\nnew mode %o\n", beforeMode, afterMode)
+		fmt.Fprintf(output, "old mode %o\nnew mode %o\n", beforeMode, afterMode)
 	default:
 		modeSuffix = fmt.Sprintf(" %o", afterMode)
 	}
 	if !c.NeedsContent() {
-		return output
+		return nil
 	} else if c.IsBinary {
 		// Git needs an index line to find the end of the header. The object IDs are unknown without the whole content.
-		return fmt.Appendf(output, "index 0000000..0000000%s\nBinary files %s and %s differ\n", modeSuffix, beforeName, afterName)
+		fmt.Fprintf(output, "index 0000000..0000000%s\nBinary files %s and %s differ\n", modeSuffix, beforeName, afterName)
+		return nil
 	}
-	output = fmt.Appendf(output, "index %x..%x%s\n", c.Before.computeObjectID(), c.After.computeObjectID(), modeSuffix)
-	_, hunks, hasHunks := bytes.Cut(diff.Diff("a", c.Before.getBlob(), "b", c.After.getBlob()), []byte("+++ b\n"))
-	if !hasHunks {
-		return output
+	fmt.Fprintf(output, "index %x..%x%s\n", c.Before.computeObjectID(), c.After.computeObjectID(), modeSuffix)
+	before, after := c.Before.getBlob(), c.After.getBlob()
+	if bytes.Equal(before, after) {
+		return nil
 	}
-	return append(fmt.Appendf(output, "--- %s\n+++ %s\n", terminateName(beforeName), terminateName(afterName)), hunks...)
+	fmt.Fprintf(output, "--- %s\n+++ %s\n", terminateName(beforeName), terminateName(afterName))
+	// Nothing modifies the contents meanwhile.
+	return writeHunks(ctx, output, unsafe.String(unsafe.SliceData(before), len(before)), unsafe.String(unsafe.SliceData(after), len(after)), maxWindowLines)
 }
 
 // terminateName adds the tab that ends a name with spaces.

@@ -14,7 +14,8 @@ import (
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
-const writeBufferBytes = 4 << 20
+// Each running upload has a buffer of writeBufferBytes.
+const writeBufferBytes = 256 << 10
 
 // A Guard calls write, unless the disk lacks room for byteCount more bytes.
 type Guard = func(byteCount int64, write func() error) error

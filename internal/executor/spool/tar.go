@@ -250,7 +250,7 @@ func (a *archiveReader) copyLinkTarget(name, linkName string) (manifest.Entry, e
 	if entry.Path = name; name != target {
 		a.addSkipped(name, snapshot.ReasonHardLink)
 	}
-	return entry, nil
+	return entry, a.spool.unpacked.addBytes(&a.spool.unpacked.contentBytes, int(entry.Size)) // It becomes a separate file.
 }
 
 func (a *archiveReader) addSkipped(name, reason string) {

@@ -3,6 +3,7 @@ package spool
 import (
 	"archive/tar"
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -30,4 +31,25 @@ func TestArchiveThatIsCutAnywhereBeforeItsEndMarkerIsRefused(t *testing.T) {
 		}
 		require.NoError(t, readPrefix(archive.Len()))
 	}
+}
+
+func TestHardLinkCountsAtTheSizeOfItsTarget(t *testing.T) {
+	const fileBytes, linkCount = 100_000, 9
+	var archive bytes.Buffer
+	writer := tar.NewWriter(&archive)
+	require.NoError(t, writer.WriteHeader(&tar.Header{Name: "file", Size: fileBytes}))
+	_, err := writer.Write(make([]byte, fileBytes))
+	require.NoError(t, err)
+	for index := range linkCount {
+		require.NoError(t, writer.WriteHeader(&tar.Header{Name: fmt.Sprint(index), Typeflag: tar.TypeLink, Linkname: "file"}))
+	}
+	require.NoError(t, writer.Close())
+	files, err := New(t.TempDir(), func(_ int64, write func() error) error { return write() })
+	require.NoError(t, err)
+	defer files.Close()
+	var unpackedBytes int64
+	files.LimitSize(func(byteCount int64) error { unpackedBytes = byteCount; return nil })
+	_, err = files.ReadTar(&archive)
+	require.NoError(t, err)
+	require.Greater(t, unpackedBytes, int64((1+linkCount)*fileBytes))
 }

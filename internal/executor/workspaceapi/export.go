@@ -34,7 +34,7 @@ type exportPiece struct {
 
 // Export builds its tar stream in windows, several at once. It bypasses the cache, so any size fits.
 func (s *Service) Export(ctx context.Context, request *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
-	windows, err := s.exports.admitExport(ctx, access.GetPrefix(ctx))
+	windows, err := s.exports.admitExport(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,14 +1,15 @@
 package workspaceapi
 
 import (
+	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/platform/keyedsemaphore"
 	"github.com/quillfern/snapws/internal/platform/memorylimit"
 )
 
@@ -27,84 +28,49 @@ const (
 // one small window of its own, with which it always advances, and takes large ones from a shared pool while that has any.
 type exportMemory struct {
 	maxExportCount     int64
-	exports            *semaphore.Weighted
+	exports            *keyedsemaphore.Shared
 	sharedWindowTokens chan struct{}
-	patchWindows       *semaphore.Weighted
-
-	// mutex guards shares and their counts.
-	mutex  sync.Mutex
-	shares map[string]*prefixShare
-}
-
-// A prefixShare bounds the exports of the tokens that have one prefix. It exists while any of them runs or waits.
-type prefixShare struct {
-	exports        *semaphore.Weighted
-	referenceCount int
 }
 
 func newExportMemory() *exportMemory {
 	exportCount := memorylimit.GetBudget(3, 8*ownWindowBytes, 2<<30) / ownWindowBytes
 	sharedWindowCount := memorylimit.GetBudget(5, 0, 512<<20) / sharedWindowBytes
 	return &exportMemory{
-		maxExportCount: exportCount, exports: semaphore.NewWeighted(exportCount), sharedWindowTokens: make(chan struct{}, sharedWindowCount),
-		patchWindows: semaphore.NewWeighted(maxConcurrentPatchWindows), shares: map[string]*prefixShare{},
+		maxExportCount: exportCount, exports: keyedsemaphore.NewShared(exportCount, exportCount/prefixShareDivisor),
+		sharedWindowTokens: make(chan struct{}, sharedWindowCount),
 	}
+}
+
+// getTenant returns the key of the caller's share of each budget: its token's prefix, or its mount socket. It is empty for a caller that has neither.
+func getTenant(ctx context.Context) string {
+	return cmp.Or(access.GetPrefix(ctx), getScope(ctx).MountID)
+}
+
+// waitForMemory acquires weight of budget for the caller, or fails as busy. holders names the calls that share budget.
+func waitForMemory(ctx context.Context, budget *keyedsemaphore.Shared, weight int64, holders string) (release func(), _ error) {
+	ctx, cancel := context.WithTimeout(ctx, maxExportWait)
+	defer cancel()
+	release, err := budget.Acquire(ctx, getTenant(ctx), weight)
+	if err != nil {
+		return nil, apierror.New(apierror.Busy, "running %s hold the server's memory for them, or the caller's share of that", holders)
+	}
+	return release, nil
 }
 
 // exportWindows is one export's access to exportMemory.
 type exportWindows struct {
 	memory                 *exportMemory
 	tokens, ownWindowToken chan struct{}
-	releaseShare           func()
+	close                  func()
 }
 
-// admitExport returns windows that the caller closes. prefix is that of the call's token, or empty.
-func (m *exportMemory) admitExport(ctx context.Context, prefix string) (*exportWindows, error) {
-	ctx, cancel := context.WithTimeout(ctx, maxExportWait)
-	defer cancel()
-	releaseShare, err := m.acquireShare(ctx, prefix)
+// admitExport returns windows that the caller closes.
+func (m *exportMemory) admitExport(ctx context.Context) (*exportWindows, error) {
+	release, err := waitForMemory(ctx, m.exports, 1, "exports, patches and large reads")
 	if err != nil {
 		return nil, err
 	}
-	if m.exports.Acquire(ctx, 1) != nil {
-		releaseShare()
-		return nil, apierror.New(apierror.Busy, "the server is serving %d exports, which is as many as its memory allows", m.maxExportCount)
-	}
-	return &exportWindows{memory: m, tokens: make(chan struct{}, maxExportWindows), ownWindowToken: make(chan struct{}, 1), releaseShare: releaseShare}, nil
-}
-
-func (m *exportMemory) acquireShare(ctx context.Context, prefix string) (release func(), _ error) {
-	if prefix == "" {
-		return func() {}, nil
-	}
-	maxCount := m.maxExportCount / prefixShareDivisor
-	m.mutex.Lock()
-	if m.shares[prefix] == nil {
-		m.shares[prefix] = &prefixShare{exports: semaphore.NewWeighted(maxCount)}
-	}
-	share := m.shares[prefix]
-	share.referenceCount++
-	m.mutex.Unlock()
-	removeReference := func() {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		if share.referenceCount--; share.referenceCount == 0 {
-			delete(m.shares, prefix)
-		}
-	}
-	if share.exports.Acquire(ctx, 1) != nil {
-		removeReference()
-		return nil, apierror.New(apierror.Busy, "the prefix %q has its limit of %d running exports, patches and large reads", prefix, maxCount)
-	}
-	return func() {
-		share.exports.Release(1)
-		removeReference()
-	}, nil
-}
-
-func (w *exportWindows) close() {
-	w.memory.exports.Release(1)
-	w.releaseShare()
+	return &exportWindows{memory: m, tokens: make(chan struct{}, maxExportWindows), ownWindowToken: make(chan struct{}, 1), close: release}, nil
 }
 
 // acquireWindow waits only for this export's earlier windows, each of which is released even after a failure.

@@ -14,7 +14,7 @@ func TestPrefixGetsAShareOfTheExports(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := newExportMemory()
 		admitExport := func(prefix string) *exportWindows {
-			windows, err := memory.admitExport(t.Context(), prefix)
+			windows, err := memory.admitExport(WithScope(t.Context(), Scope{MountID: prefix}))
 			require.NoError(t, err)
 			return windows
 		}
@@ -22,7 +22,7 @@ func TestPrefixGetsAShareOfTheExports(t *testing.T) {
 		for range memory.maxExportCount / prefixShareDivisor {
 			stalled = append(stalled, admitExport("acme/"))
 		}
-		_, err := memory.admitExport(t.Context(), "acme/")
+		_, err := memory.admitExport(WithScope(t.Context(), Scope{MountID: "acme/"}))
 		require.True(t, apierror.HasCode(err, apierror.Busy), "%v", err)
 		admitExport("other/").close()
 		admitExport("").close()
@@ -32,6 +32,6 @@ func TestPrefixGetsAShareOfTheExports(t *testing.T) {
 		for _, windows := range stalled {
 			windows.close()
 		}
-		require.Empty(t, memory.shares)
+		require.Zero(t, memory.exports.CountKeys())
 	})
 }

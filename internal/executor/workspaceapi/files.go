@@ -7,7 +7,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/packclient"
 	"github.com/quillfern/snapws/internal/executor/writeback"
@@ -27,12 +26,19 @@ const (
 
 // readPath is linearizable. It takes the path as the user wrote it.
 func (s *Service) readPath(ctx context.Context, request *pb.ReadPathRequest) ([]*pb.ReadPathResponse, error) {
+	return s.filterPath(ctx, request, func(int64) bool { return true })
+}
+
+// filterPath is readPath for a scope with descendants.
+func (s *Service) filterPath(ctx context.Context, request *pb.ReadPathRequest, retain retainFunc) ([]*pb.ReadPathResponse, error) {
 	path, err := normalizePath(request.GetPath())
 	if err := cmp.Or(err, manifest.ValidateName("workspace", request.GetWorkspace())); err != nil {
 		return nil, err
 	}
 	request.Path = []byte(path)
-	pages, err := s.storage.ReadPath(ctx, request)
+	pages, err := s.storage.FilterPath(ctx, request, func(page *pb.ReadPathResponse) bool {
+		return retain(estimatePageBytes(page, len(page.GetDescendants())))
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -47,12 +53,12 @@ func (s *Service) ListFiles(ctx context.Context, request *pb.ListFilesRequest, s
 	if request.GetRecursive() {
 		scope = pb.PathScope_PATH_SCOPE_DESCENDANTS
 	}
-	pages, err := s.readPath(ctx, &pb.ReadPathRequest{
-		Workspace: request.GetWorkspace(), Generation: request.GetGeneration(), Path: request.GetPath(), Scope: scope,
-	})
+	read := &pb.ReadPathRequest{Workspace: request.GetWorkspace(), Generation: request.GetGeneration(), Path: request.GetPath(), Scope: scope}
+	pages, release, err := readList(ctx, s.lists, func(retain retainFunc) ([]*pb.ReadPathResponse, error) { return s.filterPath(ctx, read, retain) })
 	if err != nil {
 		return err
 	}
+	defer release()
 	first := pages[0]
 	if first.GetEntry().GetKind() != pb.EntryKind_ENTRY_KIND_DIRECTORY {
 		first.Descendants = []*pb.Entry{first.GetEntry()}
@@ -97,7 +103,7 @@ func (s *Service) ReadFile(ctx context.Context, request *pb.ReadFileRequest, str
 		return err
 	}
 	if file.end-file.start > streamMessageBytes {
-		windows, err := s.exports.admitExport(ctx, access.GetPrefix(ctx))
+		windows, err := s.exports.admitExport(ctx)
 		if err != nil {
 			return err
 		}

@@ -1,27 +1,57 @@
 package workspaceapi
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
 
-	"github.com/quillfern/snapws/internal/access"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/executor/gitpatch"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/keyedsemaphore"
+	"github.com/quillfern/snapws/internal/platform/memorylimit"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// maxConcurrentPatchWindows bounds the memory of the files that are being compared. A window that is being sent does not count.
-const maxConcurrentPatchWindows = 2
+// patchMemory bounds the files that are being compared.
+type patchMemory struct {
+	// smallWindowSlots is held while a window of up to readWindowBytes is compared. Its output is sent afterwards, and counts as the export's own window.
+	smallWindowSlots *keyedsemaphore.Shared
+	// largeFileBytes is held until the patch of a larger file is sent. A tenant has one at a time.
+	largeFileBytes *keyedsemaphore.Shared
+}
+
+func newPatchMemory() *patchMemory {
+	maxSmallWindowBytes := readWindowBytes + gitpatch.EstimateWorkBytes(readWindowBytes)
+	slotCount := memorylimit.GetBudget(6, 2*maxSmallWindowBytes, 8*maxSmallWindowBytes) / maxSmallWindowBytes
+	return &patchMemory{keyedsemaphore.NewShared(slotCount, slotCount/2), keyedsemaphore.NewShared(memorylimit.GetBudget(3, 1, 2<<30), 1)}
+}
+
+// patchWriter sends what is written to it.
+type patchWriter struct {
+	stream *connect.ServerStream[pb.ReadPatchResponse]
+}
+
+func (w patchWriter) Write(output []byte) (int, error) {
+	for data := range slices.Chunk(output, streamMessageBytes) {
+		if err := w.stream.Send(&pb.ReadPatchResponse{Data: data}); err != nil {
+			return 0, err
+		}
+	}
+	return len(output), nil
+}
 
 // ReadPatch pins both generations, and reads only the files that differ.
 func (s *Service) ReadPatch(ctx context.Context, request *pb.DiffRequest, stream *connect.ServerStream[pb.ReadPatchResponse]) error {
 	if err := validateDiff(request); err != nil {
 		return err
 	}
-	windows, err := s.exports.admitExport(ctx, access.GetPrefix(ctx))
+	windows, err := s.exports.admitExport(ctx)
 	if err != nil {
 		return err
 	}
@@ -39,101 +69,138 @@ func (s *Service) ReadPatch(ctx context.Context, request *pb.DiffRequest, stream
 	if err := checkScope(ctx, p.Result.GetWorkspace()); err != nil {
 		return err
 	}
-	changes, err := s.listPatchChanges(ctx, p, request)
+	sides, release, err := readList(ctx, s.lists, func(retain retainFunc) ([2][]manifest.Entry, error) { return s.readPatchSides(ctx, p, request, retain) })
 	if err != nil {
 		return err
+	}
+	defer release()
+	if !slices.EqualFunc(sides[0], sides[1], func(before, after manifest.Entry) bool { return before.Path == after.Path }) {
+		return fmt.Errorf("storage sent other paths from generation %d to %d than for the inverse", request.GetFromGeneration(), request.GetToGeneration())
+	}
+	changes := make([]gitpatch.Change, len(sides[1]))
+	for index, after := range sides[1] {
+		changes[index] = gitpatch.Change{Before: gitpatch.Side{Entry: sides[0][index]}, After: gitpatch.Side{Entry: after}}
 	}
 	return s.sendPatch(ctx, changes, s.newChunkReader(p.Request.WorkspaceID, p.Request.MinIndex), stream)
 }
 
 // sendPatch takes changes without their content. A patch cannot name a path in a Git directory, so a preamble lists those.
-func (s *Service) sendPatch(ctx context.Context, changes []gitpatch.Change, read chunkReader, stream *connect.ServerStream[pb.ReadPatchResponse]) (err error) {
-	var output []byte
+func (s *Service) sendPatch(ctx context.Context, changes []gitpatch.Change, read chunkReader, stream *connect.ServerStream[pb.ReadPatchResponse]) error {
+	output := bufio.NewWriterSize(patchWriter{stream}, streamMessageBytes)
 	changes = slices.DeleteFunc(changes, func(change gitpatch.Change) bool {
 		reason := change.FindOmissionReason()
 		if reason != "" {
 			kind := manifest.NewPathChange(nil, change.Before.Exists(), change.After.Exists()).GetKind()
-			output = fmt.Appendf(output, "%s, and not in this patch: %s %s\n", reason, kind, gitpatch.QuotePath(change.After.Path))
+			fmt.Fprintf(output, "%s, and not in this patch: %s %s\n", reason, kind, gitpatch.QuotePath(change.After.Path))
 		}
 		return reason != ""
 	})
-	for err == nil {
-		for data := range slices.Chunk(output, streamMessageBytes) {
-			if err := stream.Send(&pb.ReadPatchResponse{Data: data}); err != nil {
-				return err
-			}
+	for len(changes) > 0 {
+		count, byteCount := 1, measureChange(changes[0])
+		for ; count < len(changes) && byteCount+measureChange(changes[count]) <= readWindowBytes; count++ {
+			byteCount += measureChange(changes[count])
 		}
-		if len(changes) == 0 {
-			break
+		if err := cmp.Or(s.patches.writeWindow(ctx, read, slices.Clone(changes[:count]), output), output.Flush()); err != nil {
+			return err
 		}
-		count := 0
-		for byteCount := int64(0); count < len(changes) && byteCount < readWindowBytes; count++ {
-			byteCount += changes[count].Before.Size + changes[count].After.Size + int64(len(changes[count].After.Path))
-		}
-		output, err = s.formatPatchWindow(ctx, read, slices.Clone(changes[:count]))
 		changes = changes[count:]
+	}
+	return output.Flush()
+}
+
+func measureChange(change gitpatch.Change) int64 {
+	return change.Before.Size + change.After.Size + int64(len(change.After.Path))
+}
+
+// readPatchSides returns the entries that differ, as each of the two generations has them.
+func (s *Service) readPatchSides(ctx context.Context, p *Pin, request *pb.DiffRequest, retain retainFunc) (sides [2][]manifest.Entry, _ error) {
+	generations := [2]uint64{request.GetFromGeneration(), request.GetToGeneration()}
+	for index, generation := range generations {
+		pages, err := storageclient.ConvertManifest(ctx, s.storage, &pb.ReadManifestRequest{
+			MinIndex: p.Request.MinIndex, WorkspaceId: p.Request.WorkspaceID.Bytes(), FromGeneration: generations[1-index], ToGeneration: generation, IgnoresTimes: true,
+		}, func(page *pb.ManifestPage) (entries []manifest.Entry, err error) {
+			if !retain(estimatePageBytes(page, len(page.GetEntries()))) {
+				return nil, nil
+			}
+			entries = make([]manifest.Entry, len(page.GetEntries()))
+			for index := 0; index < len(entries) && err == nil; index++ {
+				entries[index], err = manifest.FromProto(page.GetEntries()[index])
+			}
+			return entries, err
+		})
+		if err != nil {
+			return sides, err
+		}
+		sides[index] = slices.Concat(pages...)
+	}
+	return sides, nil
+}
+
+// writeWindow takes changes of up to readWindowBytes, or a single one. It reads the start of each file first, so that it fetches no more of a binary one.
+func (m *patchMemory) writeWindow(ctx context.Context, read chunkReader, changes []gitpatch.Change, output *bufio.Writer) error {
+	if err := readContents(ctx, read, changes, gitpatch.ProbeBytes); err != nil {
+		return err
+	}
+	if first := changes[0]; measureChange(first) > readWindowBytes && first.NeedsContent() && !first.IsBinary {
+		release, err := waitForMemory(ctx, m.largeFileBytes, measureChange(first)+gitpatch.EstimateWorkBytes(measureChange(first)), "patches of large files")
+		if err != nil {
+			return err
+		}
+		defer release()
+		if err := readContents(ctx, read, changes, gitpatch.MaxTextBytes); err != nil {
+			return err
+		}
+		return changes[0].Write(ctx, output)
+	}
+	if err := readContents(ctx, read, changes, gitpatch.MaxTextBytes); err != nil {
+		return err
+	}
+	patch, err := m.formatSmallWindow(ctx, changes)
+	if err == nil {
+		_, err = output.Write(patch)
 	}
 	return err
 }
 
-// listPatchChanges returns the changes without their content.
-func (s *Service) listPatchChanges(ctx context.Context, p *Pin, request *pb.DiffRequest) (changes []gitpatch.Change, _ error) {
-	var sides [2][]manifest.Entry
-	generations := [2]uint64{request.GetFromGeneration(), request.GetToGeneration()}
-	for index, generation := range generations {
-		page, err := s.storage.ReadManifest(ctx, &pb.ReadManifestRequest{
-			MinIndex: p.Request.MinIndex, WorkspaceId: p.Request.WorkspaceID.Bytes(), FromGeneration: generations[1-index], ToGeneration: generation, IgnoresTimes: true,
-		})
-		if err != nil {
-			return nil, err
-		}
-		for _, message := range page.GetEntries() {
-			entry, err := manifest.FromProto(message)
-			if err != nil {
-				return nil, err
-			}
-			sides[index] = append(sides[index], entry)
-		}
-	}
-	if !slices.EqualFunc(sides[0], sides[1], func(before, after manifest.Entry) bool { return before.Path == after.Path }) {
-		return nil, fmt.Errorf("storage sent other paths for the difference of generations %d than for its inverse", generations)
-	}
-	for index, after := range sides[1] {
-		changes = append(changes, gitpatch.Change{Before: gitpatch.Side{Entry: sides[0][index]}, After: gitpatch.Side{Entry: after}})
-	}
-	return changes, nil
-}
-
-// formatPatchWindow reads the start of each file first, so that it fetches no more of a binary one.
-func (s *Service) formatPatchWindow(ctx context.Context, read chunkReader, changes []gitpatch.Change) (output []byte, _ error) {
-	if err := s.exports.patchWindows.Acquire(ctx, 1); err != nil {
+func (m *patchMemory) formatSmallWindow(ctx context.Context, changes []gitpatch.Change) ([]byte, error) {
+	release, err := m.smallWindowSlots.Acquire(ctx, getTenant(ctx), 1)
+	if err != nil {
 		return nil, err
 	}
-	defer s.exports.patchWindows.Release(1)
-	for _, maxBytes := range []int64{gitpatch.ProbeBytes, gitpatch.MaxTextBytes} {
-		var sides []*gitpatch.Side
-		var ranges []storedRange
-		for index := range changes {
-			change := &changes[index]
-			for _, side := range []*gitpatch.Side{&change.Before, &change.After} {
-				if change.NeedsContent() && !change.IsBinary && int64(len(side.Content)) < side.Size {
-					sides, ranges = append(sides, side), append(ranges, storedRange{side.Entry, 0, min(side.Size, maxBytes)})
-				}
-			}
-		}
-		contents, err := readRanges(ctx, read, ranges)
-		if err != nil {
+	defer release()
+	var patch bytes.Buffer
+	output := bufio.NewWriter(&patch)
+	for _, change := range changes {
+		if err := change.Write(ctx, output); err != nil {
 			return nil, err
 		}
-		for index, side := range sides {
-			side.Content = contents[index]
-		}
-		for index, change := range changes {
-			changes[index].IsBinary = gitpatch.IsBinary(change.Before.Size, change.Before.Content) || gitpatch.IsBinary(change.After.Size, change.After.Content)
+	}
+	clear(changes) // The contents need not wait for the reader.
+	err = output.Flush()
+	return patch.Bytes(), err
+}
+
+// readContents reads up to maxBytes of each file whose change needs more content, and sets IsBinary.
+func readContents(ctx context.Context, read chunkReader, changes []gitpatch.Change, maxBytes int64) error {
+	var sides []*gitpatch.Side
+	var ranges []storedRange
+	for index := range changes {
+		change := &changes[index]
+		for _, side := range []*gitpatch.Side{&change.Before, &change.After} {
+			if change.NeedsContent() && !change.IsBinary && int64(len(side.Content)) < side.Size {
+				sides, ranges = append(sides, side), append(ranges, storedRange{side.Entry, 0, min(side.Size, maxBytes)})
+			}
 		}
 	}
-	for _, change := range changes {
-		output = change.Append(output)
+	contents, err := readRanges(ctx, read, ranges)
+	if err != nil {
+		return err
 	}
-	return output, nil
+	for index, side := range sides {
+		side.Content = contents[index]
+	}
+	for index, change := range changes {
+		changes[index].IsBinary = gitpatch.IsBinary(change.Before.Size, change.Before.Content) || gitpatch.IsBinary(change.After.Size, change.After.Content)
+	}
+	return nil
 }

@@ -108,7 +108,7 @@ func (s *Service) listCheckpointFiles(ctx context.Context, request *pb.ListFiles
 }
 
 func (s *Service) readCheckpointFile(ctx context.Context, request *pb.ReadFileRequest, stream *connect.ServerStream[pb.ReadFileResponse]) error {
-	windows, err := s.exports.admitExport(ctx, access.GetPrefix(ctx))
+	windows, err := s.exports.admitExport(ctx)
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,8 @@ type shared struct {
 	newSpool  func() (*spool.Spool, error)
 	getAuthor func(context.Context) string
 	exports   *exportMemory
+	lists     *listMemory
+	patches   *patchMemory
 }
 
 // A Router passes each call to the Service of its workspace's cell. It is safe for concurrent use.
@@ -45,7 +47,7 @@ type Router struct {
 
 // NewRouter returns a Router. The caller runs the session and MonitorIdentity of each cell.
 func NewRouter(config Config) *Router {
-	r := &Router{cells: config.Cells, shared: &shared{config.Manifests, config.NewSpool, config.GetAuthor, newExportMemory()}}
+	r := &Router{cells: config.Cells, shared: &shared{config.Manifests, config.NewSpool, config.GetAuthor, newExportMemory(), newListMemory(), newPatchMemory()}}
 	config.Cells.Observe(func(cell *cellclient.Cell) {
 		s := newService(r.shared, cell)
 		s.session, s.writer, s.identity = config.Connect(cell)

@@ -176,19 +176,29 @@ func (s *Service) Diff(ctx context.Context, request *pb.DiffRequest) (*pb.DiffRe
 	read := &pb.ReadManifestRequest{
 		WorkspaceId: workspace.GetId(), FromGeneration: request.GetFromGeneration(), ToGeneration: request.GetToGeneration(), IgnoresTimes: true, ListsTouches: true,
 	}
-	pages, err := storageclient.ConvertManifest(ctx, s.storage, read, func(page *pb.ManifestPage) (changes []*pb.PathChange, err error) {
-		if len(page.GetExisted()) != len(page.GetEntries()) {
-			return nil, errors.New("storage sent a difference whose lists have different lengths")
-		}
-		for index, entry := range page.GetEntries() {
-			changes = append(changes, manifest.NewPathChange(entry.GetPath(), page.GetExisted()[index], entry.GetKind() != pb.EntryKind_ENTRY_KIND_ABSENT))
-			if index < len(page.GetIsTouched()) && page.GetIsTouched()[index] {
-				changes[index].Kind = manifest.TouchedKind
+	pages, release, err := readList(ctx, s.lists, func(retain retainFunc) ([][]*pb.PathChange, error) {
+		return storageclient.ConvertManifest(ctx, s.storage, read, func(page *pb.ManifestPage) ([]*pb.PathChange, error) {
+			if !retain(estimatePageBytes(page, len(page.GetEntries()))) {
+				return nil, nil
 			}
-		}
-		return changes, nil
+			return listPathChanges(page)
+		})
 	})
+	context.AfterFunc(ctx, release) // The response is written after this call.
 	return &pb.DiffResponse{Changes: slices.Concat(pages...)}, err
+}
+
+func listPathChanges(page *pb.ManifestPage) (changes []*pb.PathChange, _ error) {
+	if len(page.GetExisted()) != len(page.GetEntries()) {
+		return nil, errors.New("storage sent a difference whose lists have different lengths")
+	}
+	for index, entry := range page.GetEntries() {
+		changes = append(changes, manifest.NewPathChange(entry.GetPath(), page.GetExisted()[index], entry.GetKind() != pb.EntryKind_ENTRY_KIND_ABSENT))
+		if index < len(page.GetIsTouched()) && page.GetIsTouched()[index] {
+			changes[index].Kind = manifest.TouchedKind
+		}
+	}
+	return changes, nil
 }
 
 func (s *Service) LookupCommit(ctx context.Context, request *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error) {
