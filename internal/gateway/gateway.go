@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net/http"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -35,7 +34,6 @@ import (
 )
 
 const (
-	maxHeaderBytes = 32 << 10
 	// releaseTimeout bounds the release of the pins at a stop. Otherwise they last until a restart, or the end of the lease.
 	releaseTimeout = time.Second
 	// The gateway polls storage's history this often, once it is ready and before.
@@ -144,7 +142,7 @@ func Run(ctx context.Context, config Config) error {
 		slog.Info("gateway is ready", "name", self.Name, "address", listener.Addr().String())
 		transport.NotifyServing()
 		tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: certificates.getCertificate, NextProtos: []string{identity.ProtocolHTTP2, "http/1.1"}}
-		return transport.ServeHTTP(ctx, tls.NewListener(listener, tlsConfig), &http.Server{Handler: s.newHandler(guard), MaxHeaderBytes: maxHeaderBytes})
+		return transport.ServeHTTP(ctx, tls.NewListener(listener, tlsConfig), newServer(s.newHandler(guard)))
 	})
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
 		return err
