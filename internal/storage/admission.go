@@ -16,13 +16,40 @@ import (
 )
 
 const (
-	// requestBudgetBytes bounds the bodies of the running requests. Each also pays for its goroutines and buffers.
-	// The commands that wait for admission take half of it, unless they are large.
+	// requestBudgetBytes bounds the bodies of the running requests of one kind. Each also pays for its goroutines and buffers.
+	// The small commands that wait for admission take half of theirs.
 	requestBudgetBytes   = 2 * 2 * admission.MaxWaitingCount * requestOverheadBytes
 	requestOverheadBytes = 32 << 10
+	maxSmallRequestBytes = 32 << 10
+	// maxPollCount bounds the polls of watches, each of which waits for seconds. An executor or gateway has one for each watched workspace.
+	maxPollCount = 1 << 15
 	// admissionTimeout is how long a request waits for capacity before it is refused.
 	admissionTimeout = 100 * time.Millisecond
 )
+
+// requestBudgets has a budget for each kind of request, so that no backlog of another kind delays a small commit.
+type requestBudgets struct{ smallCommands, smallReads, largeRequests, polls *semaphore.Weighted }
+
+func newRequestBudgets() requestBudgets {
+	return requestBudgets{
+		smallCommands: semaphore.NewWeighted(requestBudgetBytes), smallReads: semaphore.NewWeighted(requestBudgetBytes),
+		largeRequests: semaphore.NewWeighted(requestBudgetBytes), polls: semaphore.NewWeighted(maxPollCount),
+	}
+}
+
+func (b requestBudgets) selectBudget(procedure string, byteCount int64) (budget *semaphore.Weighted, weight int64) {
+	switch {
+	case byteCount > maxSmallRequestBytes:
+		budget = b.largeRequests
+	case procedure == pbconnect.StorageServicePollChangesProcedure:
+		return b.polls, 1
+	case procedure == pbconnect.StorageServiceProposeProcedure:
+		budget = b.smallCommands
+	default:
+		budget = b.smallReads
+	}
+	return budget, requestOverheadBytes + byteCount
+}
 
 func acquireCapacity(ctx context.Context, capacity *semaphore.Weighted, weight int64) error {
 	if capacity.TryAcquire(weight) {
@@ -69,16 +96,16 @@ func (s *service) admitCommand(ctx context.Context, command *pb.Command) (finish
 	return finish, nil
 }
 
-// admitRequest rejects a request once the running ones fill the budget.
+// admitRequest rejects a request once the running ones fill its budget.
 func (s *service) admitRequest(ctx context.Context, procedure string, byteCount int64) (release func(), _ error) {
 	if procedure == pbconnect.StorageServiceReserveProcedure || procedure == pbconnect.StorageServiceGetNodeStatusProcedure {
 		return func() {}, nil // The reservation queue has its own bound, and failover depends on the status.
 	}
-	weight := requestOverheadBytes + byteCount
-	if err := acquireCapacity(ctx, s.requestBudget, weight); err != nil {
+	budget, weight := s.requestBudgets.selectBudget(procedure, byteCount)
+	if err := acquireCapacity(ctx, budget, weight); err != nil {
 		return nil, err
 	}
-	return func() { s.requestBudget.Release(weight) }, nil
+	return func() { budget.Release(weight) }, nil
 }
 
 // limitRequestBytes applies admitRequest before the body is read.

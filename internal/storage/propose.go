@@ -50,6 +50,11 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 		return s.withdrawCommand(ctx, command, sender)
 	}
 	command.Session, command.Rejection = sender.Name, nil
+	if result, err := s.commitsInLog.waitForEarlierAttempt(ctx, command); err != nil {
+		return nil, err
+	} else if result != nil {
+		return s.newProposeResponse(result, nil), nil
+	}
 	if err := s.checkContent(ctx, command); err != nil {
 		if code := apierror.From(err).Code; code.IsRetryable() {
 			return nil, err
@@ -72,7 +77,7 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 		return nil, err
 	}
 	// A sender that gives up does not take its entry out of the log, so its locks are held until the entry is applied.
-	result, err := s.appendCommand(context.WithoutCancel(ctx), command)
+	result, err := s.commitsInLog.recordAttempt(command, func() (*pb.Result, error) { return s.appendCommand(context.WithoutCancel(ctx), command) })
 	var catchUp *pb.ManifestPage
 	if err == nil && command.GetOpenMount() != nil && result.GetError() == nil && ctx.Err() == nil {
 		catchUp = s.readCatchUp(request, result) // It is most of a mount's cost, so admission covers it.
@@ -88,10 +93,15 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 	}
 	countResult(string(operation.Name()), result)
 	s.contention.addConflicts(command.GetCommit().GetWorkspaceId(), result.GetError().GetConflicts())
+	return s.newProposeResponse(result, catchUp), nil
+}
+
+func (s *service) newProposeResponse(result *pb.Result, catchUp *pb.ManifestPage) *pb.ProposeResponse {
 	configuration, _ := s.replica.GetNewestConfiguration()
-	response := &pb.ProposeResponse{Result: result, MembershipChangeIndex: configuration.GetPosition().GetIndex(), DownMemberIds: s.replica.ListDownMembers()}
-	response.CatchUp, response.MayHaveLostChunks = catchUp, s.mayHaveLostChunks()
-	return response, nil
+	return &pb.ProposeResponse{
+		Result: result, CatchUp: catchUp, MembershipChangeIndex: configuration.GetPosition().GetIndex(),
+		DownMemberIds: s.replica.ListDownMembers(), MayHaveLostChunks: s.mayHaveLostChunks(),
+	}
 }
 
 func (s *service) checkLeader() error {

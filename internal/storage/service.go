@@ -11,12 +11,15 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/cellclient"
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/internal/platform/failpoint"
+	"github.com/quillfern/snapws/internal/platform/keyedsemaphore"
 	"github.com/quillfern/snapws/internal/storage/admission"
 	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/internal/storage/gc"
@@ -57,7 +60,9 @@ type service struct {
 	manifestStreamSlots *streamSlots
 	manifestScanSlots   *semaphore.Weighted
 	manifestParts       *partCache
-	requestBudget       *semaphore.Weighted
+	requestBudgets      requestBudgets
+	cellScanSlots       *keyedsemaphore.Shared
+	commitsInLog        commitsInLog
 	deltaCache          *state.DeltaCache
 	admission           *admission.Controller
 	largeCommitSlots    *largeCommitSlots
@@ -79,7 +84,7 @@ func newService(config Config, self *identity.Identity, local *replica, packs *p
 		config: config, self: self, httpClient: httpClient, replica: local, packs: packs, slowLeader: slowleader.NewMonitor(),
 		reservations: reservation.NewQueue(), contention: newContentionTable(), instances: newInstanceTable(), manifestParts: newPartCache(),
 		manifestStreamSlots: newStreamSlots(maxManifestStreams), manifestScanSlots: semaphore.NewWeighted(maxManifestScans),
-		requestBudget: semaphore.NewWeighted(requestBudgetBytes), deltaCache: state.NewDeltaCache(),
+		requestBudgets: newRequestBudgets(), cellScanSlots: keyedsemaphore.NewShared(2, 1), deltaCache: state.NewDeltaCache(),
 		admission: admission.NewController(), largeCommitSlots: newLargeCommitSlots(),
 		applyBudget: newApplyBudget(func(read func(*state.View) error) error { return local.ReadState(read) }),
 	}
@@ -103,6 +108,13 @@ func (s *service) ListQuotas(ctx context.Context, request *pb.ListQuotasRequest)
 }
 
 func (s *service) ListWorkspaces(ctx context.Context, request *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error) {
+	if request.GetDeleted() { // It scans every workspace of the cell.
+		release, err := s.cellScanSlots.Acquire(ctx, manifest.GetNamespace(request.GetPrefix()), 1)
+		if err != nil {
+			return nil, apierror.New(apierror.Busy, "other listings of deleted workspaces are in progress: %w", err)
+		}
+		defer release()
+	}
 	return answerListing(ctx, s.replica, request, func(view *state.View, request *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error) {
 		if request.GetDeleted() {
 			return view.ListDeletedWorkspaces(request.GetPrefix(), request.GetAfterId(), time.Now())

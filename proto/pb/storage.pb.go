@@ -2179,6 +2179,8 @@ type GetNodeStatusRequest struct {
 	KnownRevocationIndex *uint64 `protobuf:"varint,2,opt,name=known_revocation_index,json=knownRevocationIndex,proto3,oneof" json:"known_revocation_index,omitempty"`
 	// The response repeats it. It shows whether a link carries large packets.
 	Padding []byte `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
+	// The node discards it. It shows the rate of the sender's link.
+	Load []byte `protobuf:"bytes,40,opt,name=load,proto3" json:"load,omitempty"`
 	// If set, a node that knows a leader delays its answer for up to 5 s, until the membership has changed after this log index.
 	// It does not if its fence_index differs from known_fence_index. A build that supports only version 2 never does.
 	KnownMembershipIndex uint64 `protobuf:"varint,4,opt,name=known_membership_index,json=knownMembershipIndex,proto3" json:"known_membership_index,omitempty"`
@@ -2239,6 +2241,13 @@ func (x *GetNodeStatusRequest) GetKnownRevocationIndex() uint64 {
 func (x *GetNodeStatusRequest) GetPadding() []byte {
 	if x != nil {
 		return x.Padding
+	}
+	return nil
+}
+
+func (x *GetNodeStatusRequest) GetLoad() []byte {
+	if x != nil {
+		return x.Load
 	}
 	return nil
 }
@@ -2508,7 +2517,9 @@ func (x *GetNodeStatusResponse) GetOtherCells() []*Membership {
 }
 
 type MeasureCapacityRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The round trip includes the time to send this many bytes. Release 6d97976 ignores it.
+	LoadBytes     int64 `protobuf:"varint,1,opt,name=load_bytes,json=loadBytes,proto3" json:"load_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2541,6 +2552,13 @@ func (x *MeasureCapacityRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use MeasureCapacityRequest.ProtoReflect.Descriptor instead.
 func (*MeasureCapacityRequest) Descriptor() ([]byte, []int) {
 	return file_storage_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *MeasureCapacityRequest) GetLoadBytes() int64 {
+	if x != nil {
+		return x.LoadBytes
+	}
+	return 0
 }
 
 type NodeCapacity struct {
@@ -3126,11 +3144,12 @@ const file_storage_proto_rawDesc = "" +
 	"\x0econflict_count\x18\x03 \x01(\x03R\rconflictCount\x12(\n" +
 	"\x10last_conflict_ns\x18\x04 \x01(\x03R\x0elastConflictNs\"L\n" +
 	"\x1aListContendedPathsResponse\x12.\n" +
-	"\x05paths\x18\x01 \x03(\v2\x18.snapws.v1.ContendedPathR\x05paths\"\xd5\x02\n" +
+	"\x05paths\x18\x01 \x03(\v2\x18.snapws.v1.ContendedPathR\x05paths\"\xe9\x02\n" +
 	"\x14GetNodeStatusRequest\x12&\n" +
 	"\x0fknown_leader_id\x18\x01 \x01(\x04R\rknownLeaderId\x129\n" +
 	"\x16known_revocation_index\x18\x02 \x01(\x04H\x00R\x14knownRevocationIndex\x88\x01\x01\x12\x18\n" +
-	"\apadding\x18\x03 \x01(\fR\apadding\x124\n" +
+	"\apadding\x18\x03 \x01(\fR\apadding\x12\x12\n" +
+	"\x04load\x18( \x01(\fR\x04load\x124\n" +
 	"\x16known_membership_index\x18\x04 \x01(\x04R\x14knownMembershipIndex\x12*\n" +
 	"\x11known_fence_index\x18\x05 \x01(\x04R\x0fknownFenceIndex\x12'\n" +
 	"\x0fis_linearizable\x18\x06 \x01(\bR\x0eisLinearizable\x12\x1a\n" +
@@ -3164,8 +3183,10 @@ const file_storage_proto_rawDesc = "" +
 	"\x10is_sole_instance\x18I \x01(\bR\x0eisSoleInstance\x12<\n" +
 	"\rpurge_counter\x18J \x01(\v2\x17.snapws.v1.PurgeCounterR\fpurgeCounter\x126\n" +
 	"\vother_cells\x18. \x03(\v2\x15.snapws.v1.MembershipR\n" +
-	"otherCells\"\x18\n" +
-	"\x16MeasureCapacityRequest\"\x8b\x01\n" +
+	"otherCells\"7\n" +
+	"\x16MeasureCapacityRequest\x12\x1d\n" +
+	"\n" +
+	"load_bytes\x18\x01 \x01(\x03R\tloadBytes\"\x8b\x01\n" +
 	"\fNodeCapacity\x12'\n" +
 	"\x0fprocessor_share\x18\x01 \x01(\x01R\x0eprocessorShare\x12.\n" +
 	"\x13scheduling_delay_ns\x18\x02 \x01(\x03R\x11schedulingDelayNs\x12\"\n" +

@@ -81,6 +81,8 @@ type direction struct {
 	freeBytes                  int
 	limiter, pausedCallLimiter *rate.Limiter
 	byteCount                  atomic.Int64
+	// totalBytes has the byteCount of all past ticks.
+	totalBytes atomic.Int64
 	// throughput is a moving average. It is used only by Run.
 	throughput float64
 }
@@ -121,7 +123,9 @@ func (p *Pacer) Run(ctx context.Context) error {
 // adjustRate takes one tick, and returns its throughput in the busier direction.
 func (p *Pacer) adjustRate(isCongested bool, elapsed time.Duration) (throughput float64) {
 	for _, d := range []*direction{&p.egress, &p.ingress} {
-		current := float64(d.byteCount.Swap(0)) / elapsed.Seconds()
+		byteCount := d.byteCount.Swap(0)
+		d.totalBytes.Add(byteCount)
+		current := float64(byteCount) / elapsed.Seconds()
 		d.throughput += (current - d.throughput) / 4
 		throughput = max(throughput, current)
 	}
@@ -154,6 +158,11 @@ func (p *Pacer) startTicks() {
 	case p.wakeup <- struct{}{}:
 	default:
 	}
+}
+
+// CountSentBytes returns the paced bytes that this node has sent, plus those that peers have acknowledged on its open Raft streams.
+func (p *Pacer) CountSentBytes() int64 {
+	return p.egress.totalBytes.Load() + p.streams.countAcknowledgedBytes()
 }
 
 // TryReserveEgress admits bytes that cannot wait and need not be sent. It refuses them while other transfers wait or are paused.

@@ -71,6 +71,17 @@ func (m *streamMonitor) addStream(added *stream) {
 	m.hasStreams.Store(true)
 }
 
+func (m *streamMonitor) countAcknowledgedBytes() (byteCount int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, s := range m.streams {
+		if info, err := s.readInfo(); err == nil {
+			byteCount += int64(info.Bytes_acked)
+		}
+	}
+	return byteCount
+}
+
 // checkCongestion samples the streams. Congestion starts when one is overdue and none is
 // timely, and lasts until one is timely or nothing is pending, but at most maxPause. The delays that remain then become the base round trips.
 func (m *streamMonitor) checkCongestion(now time.Time) bool {

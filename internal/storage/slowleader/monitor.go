@@ -34,6 +34,8 @@ const (
 	// Its successor's must be linkFactor times as fast.
 	minSlowRoundTrip = 100 * time.Millisecond
 	linkFactor       = 4
+	// MaxLoadBytes bounds what a follower sends in a measurement. A link that passes more during the leader's is not slow.
+	MaxLoadBytes = 8 << 20
 )
 
 // Group is this node's member of the Raft group.
@@ -43,8 +45,10 @@ type Group interface {
 	GetQuorum() int
 	// MeasureSelf measures this node.
 	MeasureSelf(context.Context) *pb.NodeCapacity
-	// MeasureFollowers returns the measurements of the other voters that respond, by ID.
-	MeasureFollowers(context.Context) map[uint64]*pb.NodeCapacity
+	// CountSentBytes returns a count of the bytes that this node has sent over its link. It can fall when a connection ends.
+	CountSentBytes() int64
+	// MeasureFollowers returns the measurements of the other voters that respond, by ID. The round trip of each includes the time to send loadBytes.
+	MeasureFollowers(ctx context.Context, loadBytes int64) map[uint64]*pb.NodeCapacity
 	// HandOverTo starts a transfer of the leadership to one of ids.
 	HandOverTo(ctx context.Context, ids []uint64)
 }
@@ -113,15 +117,21 @@ func (m *Monitor) Run(ctx context.Context, group Group) error {
 // compareNodes hands over if this node is slow by itself, and then slower than a quorum of followers in consecutive rounds.
 // One round suffices if those followers are idle. On a shared, saturated machine each measurement is partly chance.
 func compareNodes(ctx context.Context, group Group, latency time.Duration) {
+	previousBytes := group.CountSentBytes()
 	first := group.MeasureSelf(ctx)
-	if !isShortOfProcessor(first) && !hasSlowLink(first) {
-		return
+	// Only the leader's link carries the log, so its round trip may be the queue that any successor would have.
+	// A follower is faster only if it is so with the bytes that this link has passed meanwhile.
+	var loadBytes int64
+	if !isShortOfProcessor(first) {
+		if loadBytes = max(group.CountSentBytes()-previousBytes, 0); !hasSlowLink(first) || loadBytes > MaxLoadBytes {
+			return
+		}
 	}
 	for round := 1; ; round++ {
 		var leader *pb.NodeCapacity
 		var measurement sync.WaitGroup
 		measurement.Go(func() { leader = group.MeasureSelf(ctx) })
-		followers := group.MeasureFollowers(ctx)
+		followers := group.MeasureFollowers(ctx, loadBytes)
 		measurement.Wait()
 		slog.Debug("compared the leader with its followers", "round", round, "leader", leader, "followers", followers)
 		maps.DeleteFunc(followers, func(_ uint64, follower *pb.NodeCapacity) bool {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -29,6 +30,8 @@ type fakeGroup struct {
 	leader                   []*pb.NodeCapacity
 	followers                []*pb.NodeCapacity
 	selfCount, followerCount atomic.Int64
+	// The leader sends leaderRate bytes a second. Followers can send followerRate, unless that is 0.
+	leaderRate, followerRate int64
 	successorIDs             atomic.Pointer[[]uint64]
 }
 
@@ -41,12 +44,16 @@ func (g *fakeGroup) MeasureSelf(context.Context) *pb.NodeCapacity {
 	return g.leader[int(g.selfCount.Add(1)-1)%len(g.leader)]
 }
 
-func (g *fakeGroup) MeasureFollowers(context.Context) map[uint64]*pb.NodeCapacity {
+func (g *fakeGroup) CountSentBytes() int64 { return g.leaderRate / 1000 * time.Now().UnixMilli() }
+
+func (g *fakeGroup) MeasureFollowers(_ context.Context, loadBytes int64) map[uint64]*pb.NodeCapacity {
 	time.Sleep(roundTripTimeout)
 	g.followerCount.Add(1)
 	capacities := map[uint64]*pb.NodeCapacity{}
 	for index, follower := range g.followers {
-		capacities[uint64(index)] = follower
+		if capacities[uint64(index)] = proto.CloneOf(follower); g.followerRate != 0 {
+			capacities[uint64(index)].RoundTripNs += loadBytes * 1e9 / g.followerRate
+		}
 	}
 	return capacities
 }
@@ -108,6 +115,17 @@ func TestNoHandoverWithoutAFasterQuorum(t *testing.T) {
 		runMonitor(t, group, func(propose func(latency, duration time.Duration)) { propose(time.Second, 80*time.Second) })
 		require.Nil(t, group.successorIDs.Load(), name)
 		require.InDelta(t, 12, group.selfCount.Load()-group.followerCount.Load(), 2, "comparisons with %s", name)
+	}
+}
+
+func TestSaturatedLinkIsComparedByItsRate(t *testing.T) {
+	for _, c := range []struct {
+		leaderRate, followerRate int64
+		isHandedOver             bool
+	}{{5e6, 5e6, false}, {125e6, 125e6, false}, {250e3, 5e6, true}, {5e6, 125e6, true}} {
+		group := &fakeGroup{leader: []*pb.NodeCapacity{slowLink}, followers: []*pb.NodeCapacity{healthy, healthy}, leaderRate: c.leaderRate, followerRate: c.followerRate}
+		runMonitor(t, group, func(propose func(latency, duration time.Duration)) { propose(time.Second, 20*time.Second) })
+		require.Equal(t, c.isHandedOver, group.successorIDs.Load() != nil, c)
 	}
 }
 

@@ -18,6 +18,8 @@ import (
 
 const (
 	maxLabelCount = 64
+	// maxReadAheadCount bounds the descriptions that are read beyond the end of a page. Each has at most maxLabelBytes.
+	maxReadAheadCount = 256
 	// MaxScannedNames bounds the work of one page whose labels match few workspaces.
 	MaxScannedNames = 5000
 )
@@ -110,7 +112,7 @@ func (v *View) ListWorkspaces(request *pb.ListWorkspacesRequest) (_ *pb.ListWork
 		names, workspaceIDs = append(names, string(name)), append(workspaceIDs, bytes.Clone(workspaceID))
 	}
 	scannedCount := 0
-	for info := range v.describeWorkspaces(workspaceIDs, request.GetLabels(), limit) {
+	for info := range v.describeWorkspaces(workspaceIDs, request.GetLabels(), min(limit, maxReadAheadCount)) {
 		if len(response.Workspaces) == limit || info != nil && !page.add(info, limit) {
 			response.More = true
 			break
@@ -160,6 +162,7 @@ func (v *View) describeListed(workspaceID []byte, requiredLabels map[string]stri
 	}
 	workspace := v.getWorkspace(workspaceID)
 	info := describeWorkspace(workspace)
+	info.Rules = nil // They can take a megabyte.
 	info.Labels, info.CreatedNs, info.CommittedNs = labels, v.getCreationTime(workspace), v.getGeneration(workspace, workspace.Head).GetInfo().GetTimeNs()
 	return info
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/storage/state"
@@ -44,4 +45,18 @@ func TestInvalidLabelsChangeNothing(t *testing.T) {
 	requireCode(t, apierror.InvalidArgument, updateLabels(c, "w", map[string]string{"b=": "2"}))
 	requireCode(t, apierror.LimitExceeded, updateLabels(c, "w", map[string]string{"b": strings.Repeat("x", 16<<10)}))
 	require.Equal(t, map[string]string{"a": "1"}, updateLabels(c, "w", nil).Workspace.Labels)
+}
+
+func TestListingLeavesOutThePathRules(t *testing.T) {
+	const forkCount = 20
+	c := statetest.New(t)
+	c.Create("template")
+	c.Accept(statetest.NewCommand(&pb.SetRules{Workspace: "template", Rules: &pb.PathRules{Exclude: []string{strings.Repeat("x", 250_000)}}}))
+	for index := range forkCount {
+		c.Fork("template", 0, fmt.Sprint(index))
+	}
+	page, err := c.GetView().ListWorkspaces(&pb.ListWorkspacesRequest{})
+	require.NoError(t, err)
+	require.Len(t, page.Workspaces, forkCount+1)
+	require.Less(t, proto.Size(page), 10_000)
 }
