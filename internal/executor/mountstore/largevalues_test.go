@@ -23,7 +23,8 @@ func storeEverywhere(t *testing.T, store *Store, content []byte) {
 	savedPaths := []*pb.SavedPath{{Entry: &pb.Entry{Path: []byte("log")}, Diverged: true, Content: content}}
 	_, err := store.SetPendingPage(id.Mount{1}, 0, savedPaths)
 	require.NoError(t, err)
-	require.NoError(t, store.Apply(id.Mount{1}, Update{State: &pb.CommitState{Pending: &pb.PendingCommit{SavedPaths: savedPaths}}, SavedPaths: savedPaths}, Synced))
+	state := &pb.CommitState{Pending: &pb.PendingCommit{SavedPaths: savedPaths}}
+	require.NoError(t, store.Apply(id.Mount{1}, Update{State: state, SavedPaths: savedPaths}, Synced))
 }
 
 func requireStoredEverywhere(t *testing.T, store *Store, expected []byte) {

@@ -123,7 +123,8 @@ func TestSaturatedLinkIsComparedByItsRate(t *testing.T) {
 		leaderRate, followerRate int64
 		isHandedOver             bool
 	}{{5e6, 5e6, false}, {125e6, 125e6, false}, {250e3, 5e6, true}, {5e6, 125e6, true}} {
-		group := &fakeGroup{leader: []*pb.NodeCapacity{slowLink}, followers: []*pb.NodeCapacity{healthy, healthy}, leaderRate: c.leaderRate, followerRate: c.followerRate}
+		group := &fakeGroup{leader: []*pb.NodeCapacity{slowLink}, followers: []*pb.NodeCapacity{healthy, healthy}}
+		group.leaderRate, group.followerRate = c.leaderRate, c.followerRate
 		runMonitor(t, group, func(propose func(latency, duration time.Duration)) { propose(time.Second, 20*time.Second) })
 		require.Equal(t, c.isHandedOver, group.successorIDs.Load() != nil, c)
 	}
