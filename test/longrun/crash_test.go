@@ -128,7 +128,8 @@ func TestKillAtEachStepShowsNoMixtureAndLosesNothing(t *testing.T) {
 func cutPower(t *testing.T, descriptor int, keepsTransaction bool) {
 	const shutdownRequest, flushNothing = 0x8004587d, 2
 	if keepsTransaction {
-		require.NoError(t, btrfs.CommitTransaction(descriptor))
+		_, err := btrfs.CommitTransaction(descriptor)
+		require.NoError(t, err)
 	}
 	err := unix.IoctlSetPointerInt(descriptor, shutdownRequest, flushNothing)
 	if errors.Is(err, unix.ENOTTY) {

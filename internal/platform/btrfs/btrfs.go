@@ -2,6 +2,7 @@
 package btrfs
 
 import (
+	"errors"
 	"math"
 	"os"
 	"strconv"
@@ -44,13 +45,68 @@ func EnableQuotas(descriptor int) error {
 }
 
 // SetQuota limits the data and metadata of descriptor's subvolume to byteCount, also for root. A byteCount of 0 removes the limit.
-func SetQuota(descriptor int, byteCount int64) error {
+func SetQuota(descriptor int, byteCount int64) error { return setGroupLimit(descriptor, 0, byteCount) }
+
+// parentGroupID is the quota group 1/1.
+const parentGroupID = 1<<48 | 1
+
+// SetParentQuota is SetQuota for the sum of the subvolumes that JoinParentGroup was called for.
+func SetParentQuota(descriptor int, byteCount int64) error {
+	if err := createParentGroup(descriptor); err != nil {
+		return err
+	}
+	return setGroupLimit(descriptor, parentGroupID, byteCount)
+}
+
+func createParentGroup(descriptor int) error {
+	return ignoreErrno(callIoctl(descriptor, "BTRFS_IOC_QGROUP_CREATE", 0x4010942a, &[2]uint64{1, parentGroupID}), unix.EEXIST)
+}
+
+func ignoreErrno(err error, errno unix.Errno) error {
+	if errors.Is(err, errno) {
+		return nil
+	}
+	return err
+}
+
+// setGroupLimit takes a groupID of 0 for descriptor's subvolume.
+func setGroupLimit(descriptor int, groupID uint64, byteCount int64) error {
 	const maxReferencedFlag = 1
-	limit := struct{ _, flags, maxReferenced, _, _, _ uint64 }{flags: maxReferencedFlag, maxReferenced: uint64(byteCount)}
+	limit := struct{ groupID, flags, maxReferenced, _, _, _ uint64 }{groupID: groupID, flags: maxReferencedFlag, maxReferenced: uint64(byteCount)}
 	if byteCount == 0 {
 		limit.maxReferenced = math.MaxUint64
 	}
 	return callIoctl(descriptor, "BTRFS_IOC_QGROUP_LIMIT", 0x8030942b, &limit)
+}
+
+// JoinParentGroup makes SetParentQuota cover descriptor's subvolume. It is idempotent.
+func JoinParentGroup(descriptor int) error {
+	lookup := struct {
+		treeID, objectID uint64
+		_                [4080]byte
+	}{objectID: firstFreeObjectID}
+	if err := errors.Join(callIoctl(descriptor, "BTRFS_IOC_INO_LOOKUP", 0xd0009412, &lookup), createParentGroup(descriptor)); err != nil {
+		return err
+	}
+	return ignoreErrno(callIoctl(descriptor, "BTRFS_IOC_QGROUP_ASSIGN", 0x40189429, &[3]uint64{1, lookup.treeID, parentGroupID}), unix.EEXIST)
+}
+
+// GetFreeMetadataBytes returns the unused space of the block groups for metadata, less the kernel's own reserve. It does no I/O.
+func GetFreeMetadataBytes(descriptor int) (byteCount int64, _ error) {
+	const metadataFlag, reserveFlag, slotCount = 1 << 2, 1 << 49, 16
+	info := struct {
+		slotCount, spaceCount uint64
+		spaces                [slotCount]struct{ flags, totalBytes, usedBytes int64 }
+	}{slotCount: slotCount}
+	err := callIoctl(descriptor, "BTRFS_IOC_SPACE_INFO", 0xc0109414, &info)
+	for _, space := range info.spaces {
+		if space.flags&metadataFlag != 0 {
+			byteCount += space.totalBytes - space.usedBytes
+		} else if space.flags&reserveFlag != 0 {
+			byteCount -= space.totalBytes
+		}
+	}
+	return byteCount, err
 }
 
 // DeviceUsage describes the device. AssignedBytes are in block groups, which Btrfs creates before it accepts the writes that need them.
@@ -68,7 +124,7 @@ func GetDeviceUsage(descriptor int) (DeviceUsage, error) {
 	return info.usage, err
 }
 
-// Resize makes the file system use the first byteCount bytes of its device, and moves the block groups that lie beyond them.
+// Resize makes the file system use the first byteCount bytes of its device. It relocates the block groups beyond them: see GetAssignedEnd.
 func Resize(descriptor int, byteCount int64) error {
 	if err := callIoctl(descriptor, "BTRFS_IOC_RESIZE", 0x50009403, newNameArgument(strconv.FormatInt(byteCount, 10))); err != nil {
 		return err
@@ -81,22 +137,19 @@ func Resize(descriptor int, byteCount int64) error {
 	return err
 }
 
-// RewriteMetadata moves all metadata to new block groups. Trim skips the free blocks of the group from which metadata is being allocated.
-func RewriteMetadata(descriptor int) error {
-	const metadataFlag = 1 << 2
-	return callIoctl(descriptor, "BTRFS_IOC_BALANCE_V2", 0xc4009420, &[128]uint64{metadataFlag})
-}
+// Freeze syncs the file system, and blocks every write to its device until Thaw, also after this process has ended.
+func Freeze(descriptor int) error { return callIoctl(descriptor, "FIFREEZE", 0xc0045877, new(int32)) }
 
-// Trim discards the free blocks.
-func Trim(descriptor int) error {
-	return callIoctl(descriptor, "FITRIM", 0xc0185879, &struct{ start, length, minLength uint64 }{length: math.MaxUint64})
+// Thaw does nothing unless the file system is frozen.
+func Thaw(descriptor int) error {
+	return ignoreErrno(callIoctl(descriptor, "FITHAW", 0xc0045878, new(int32)), unix.EINVAL)
 }
 
 // CommitTransaction makes the blocks that were freed so far available. Unlike syncfs, it consumes no writeback error and waits for no dirty data.
-func CommitTransaction(descriptor int) error {
-	var transactionID uint64
+// Every later change has transactionID or a higher one.
+func CommitTransaction(descriptor int) (transactionID uint64, _ error) {
 	if err := callIoctl(descriptor, "BTRFS_IOC_START_SYNC", 0x80089418, &transactionID); err != nil {
-		return err
+		return 0, err
 	}
-	return callIoctl(descriptor, "BTRFS_IOC_WAIT_SYNC", 0x40089416, &transactionID)
+	return transactionID, callIoctl(descriptor, "BTRFS_IOC_WAIT_SYNC", 0x40089416, new(transactionID))
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -22,12 +23,13 @@ import (
 
 // An image is a file with a Btrfs, whose root has the directories SUBVOLUME/LAYER. Its invariants:
 //
-//   - The file has a block for each byte that the file system may use, except during eraseFreedBlocks and with Options.IsSparse.
+//   - The file has a block for each byte that the file system may use, except with Options.IsSparse.
+//   - No block of a layer is ever relocated: each later overwrite would need space, which Btrfs has not reserved.
 //   - The file system is in no mount table, so fstrim cannot deallocate it. It lasts as long as this process or an overlay refers to it.
 //   - A subvolume has the quota of one layer, and is reused once it is empty: creating or deleting one costs a transaction commit.
 type image struct {
-	name, path string
-	isSparse   bool
+	name, path               string
+	isSparse, hasParentQuota bool
 	// file is nil, and device and root are invalid, unless the image is mounted.
 	file, device *os.File
 	// mount is a detached mount, and root is open on it.
@@ -38,9 +40,14 @@ type image struct {
 	layerCounts     map[string]int
 	emptySubvolumes []string
 
-	// resizeMutex serializes the changes of the file's size and allocation.
+	// eraseMutex is held while an eraser runs, and keeps the image open and its file from shrinking.
+	eraseMutex sync.Mutex
+	// resizeMutex serializes the changes of the file's size and allocation, and guards the next two fields.
 	resizeMutex sync.Mutex
-	// hasHoles says that the file could not be allocated again after a trim or a sparse copy.
+	// parentQuotaBytes is the stored quota of all layers, 0 for none, or -1 if it is unknown. remountTime is that of the last Layer.PrepareRemount.
+	parentQuotaBytes int64
+	remountTime      time.Time
+	// hasHoles says that the file could not be allocated again after an erasure or a sparse copy.
 	hasHoles atomic.Bool
 	// hasFreedBlocks says that a layer may have been deleted since the last eraseFreedBlocks.
 	hasFreedBlocks atomic.Bool
@@ -49,7 +56,10 @@ type image struct {
 }
 
 func newImage(config Config, name string) *image {
-	return &image{name: name, path: filepath.Join(config.Directory, name), isSparse: config.IsSparse, mount: -1, root: -1, layerCounts: map[string]int{}}
+	return &image{
+		name: name, path: filepath.Join(config.Directory, name), isSparse: config.IsSparse, hasParentQuota: needsParentQuota(),
+		mount: -1, root: -1, layerCounts: map[string]int{}, parentQuotaBytes: -1,
+	}
 }
 
 // generateName keeps a link's target short enough to be stored in its inode.
@@ -70,6 +80,7 @@ func createImage(config Config) (*image, error) {
 		return nil, err
 	}
 	i.hasFreedBlocks.Store(false)
+	i.parentQuotaBytes = 0
 	return i, nil
 }
 
@@ -117,7 +128,7 @@ func (i *image) open() (err error) {
 		return os.NewSyscallError("open the root of the pool", err)
 	}
 	i.limitDirtyBytes()
-	return nil
+	return i.thaw()
 }
 
 // limitDirtyBytes bounds how long a sync of the pool waits for other runs' writes. It needs Linux 6.2 and a writable /sys.
@@ -184,9 +195,9 @@ func (i *image) takeSubvolumeName() (name string) {
 }
 
 // hasFailed reports whether Btrfs has made itself read-only, as it does after a failed write of metadata.
-func (i *image) hasFailed() bool {
+func hasFailed(root int) bool {
 	var status unix.Statfs_t
-	return unix.Fstatfs(i.root, &status) != nil || status.Flags&unix.ST_RDONLY != 0
+	return unix.Fstatfs(root, &status) != nil || status.Flags&unix.ST_RDONLY != 0
 }
 
 func (i *image) newFailureError() error {
@@ -199,4 +210,4 @@ func (i *image) isDeleted() bool {
 	return unix.Fstat(int(i.file.Fd()), &stat) != nil || stat.Nlink == 0
 }
 
-func (i *image) isUsable() bool { return !i.hasFailed() && !i.isDeleted() }
+func (i *image) isUsable() bool { return !hasFailed(i.root) && !i.isDeleted() }

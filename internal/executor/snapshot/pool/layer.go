@@ -43,7 +43,7 @@ func (l *Layer) createDirectory() error {
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("create a directory in the pool %q: %w", l.image.path, err)
 	}
-	return nil
+	return l.joinParentQuota()
 }
 
 // prepare creates the directory of a new layer, and gives the image its headroom before the run can write.
@@ -91,12 +91,17 @@ func (l *Layer) SetLimit(sizeLimit int64) error {
 	return btrfs.SetQuota(subvolume, sizeLimit+overheadBytes)
 }
 
-// PrepareRemount lets overlayfs create its work directory in a layer that is full. SetLimit undoes it.
-func (l *Layer) PrepareRemount() error { return l.SetLimit(0) }
+// PrepareRemount lets overlayfs create its work directory in a layer or an image that is full. SetLimit undoes it.
+func (l *Layer) PrepareRemount() error {
+	if err := l.image.makeRoomForRemount(); err != nil {
+		slog.Warn("cannot make room in the pool to recover a mount", "mount", l.name, "error", err)
+	}
+	return l.SetLimit(0)
+}
 
 // CheckIntegrity fails if the file system has stopped after an error of the disk.
 func (l *Layer) CheckIntegrity() error {
-	if !l.image.hasFailed() {
+	if !hasFailed(l.image.root) {
 		return nil
 	}
 	return l.image.newFailureError()

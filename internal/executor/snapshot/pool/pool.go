@@ -41,7 +41,7 @@ type Config struct {
 
 // Pool creates layers in its current image. It has another one only while layers remain in an image that has failed.
 //
-// Lock order: image.resizeMutex, then Pool.mutex.
+// Lock order: image.eraseMutex, image.resizeMutex, Pool.mutex.
 type Pool struct {
 	config Config
 
@@ -169,6 +169,8 @@ func (p *Pool) deleteIfUnused(i *image) {
 		slog.Warn("cannot delete an unused pool", "error", err)
 	}
 	p.background.Go(func() {
+		i.eraseMutex.Lock()
+		defer i.eraseMutex.Unlock()
 		i.resizeMutex.Lock()
 		defer i.resizeMutex.Unlock()
 		i.closeAndTruncate()

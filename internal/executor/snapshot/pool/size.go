@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/platform/btrfs"
 )
@@ -27,6 +26,8 @@ const (
 	// minHeadroomBytes applies also if the cache then gets less than half of the space, and minClosedHeadroomBytes after Pool.Close.
 	minHeadroomBytes, minClosedHeadroomBytes = 64 << 20, 1 << 30
 	sizeStep                                 = 16 << 20
+	// A full image grows by remountBytes of the reserve to recover its mounts, if that leaves the minCommitBytes which their commits need.
+	remountBytes, minCommitBytes = 8 << 20, 36 << 20
 
 	// maxWriteRate, in bytes a second, sets how often the headroom is checked.
 	maxWriteRate                       = 16 << 30
@@ -68,9 +69,10 @@ func computeInitialSize(space snapshot.DiskSpace) int64 {
 	return btrfs.MinFormatBytes
 }
 
-// planSize returns the usage of i, and the result of computeSize.
+// planSize returns the usage of i, in which what its quota withholds counts as assigned, and the result of computeSize.
 func (p *Pool) planSize(i *image) (usage btrfs.DeviceUsage, size int64, _ error) {
 	usage, usageErr := btrfs.GetDeviceUsage(i.root)
+	usage.AssignedBytes = min(usage.AssignedBytes+i.getWithheldBytes(usage.TotalBytes), usage.TotalBytes)
 	space, err := snapshot.GetDiskSpace(p.config.Directory)
 	return usage, computeSize(usage, space, p.config.HeadroomBytes, p.closing.Err() != nil), errors.Join(usageErr, err)
 }
@@ -109,28 +111,68 @@ func (p *Pool) maintainSize() {
 	}
 }
 
-// adjustSize gives i the result of computeSize, and returns the time until the next check.
+// adjustSize moves i towards the result of computeSize, and returns the time until the next check.
 func (p *Pool) adjustSize(i *image) time.Duration {
 	i.resizeMutex.Lock()
 	defer i.resizeMutex.Unlock()
-	if i.file == nil || i.hasFailed() {
+	if i.file == nil || hasFailed(i.root) {
 		return maxCheckInterval
 	}
 	usage, size, err := p.planSize(i)
 	if err == nil && i.hasHoles.Load() {
 		err = i.fillHoles()
 	}
-	if err == nil && size != usage.TotalBytes {
-		if err = i.resize(usage.TotalBytes, size); err == nil {
-			return 0
-		}
+	if err == nil && size > usage.TotalBytes {
+		err = i.resize(usage.TotalBytes, size)
+	} else if err == nil && size < usage.TotalBytes {
+		err = p.shrink(i, usage.TotalBytes, size)
 	}
-	if err != nil {
+	if err = errors.Join(err, i.updateParentQuota()); err != nil {
 		slog.Debug("cannot resize the pool", "path", i.path, "size", size, "error", err)
 		return maxCheckInterval
+	} else if size > usage.TotalBytes {
+		return 0
 	}
-	interval := time.Duration((usage.TotalBytes-usage.AssignedBytes)/(maxWriteRate/1000)) * time.Millisecond
+	interval := time.Duration((min(size, usage.TotalBytes)-usage.AssignedBytes)/(maxWriteRate/1000)) * time.Millisecond
 	return min(max(interval, minCheckInterval), maxCheckInterval)
+}
+
+// shrink cuts off the unassigned end of i, down to targetSize. It deletes an image without layers that would keep over twice that size.
+func (p *Pool) shrink(i *image, oldSize, targetSize int64) error {
+	if !i.eraseMutex.TryLock() {
+		return nil
+	}
+	defer i.eraseMutex.Unlock()
+	assignedEnd, err := btrfs.GetAssignedEnd(i.root)
+	if err != nil {
+		return err
+	}
+	// Btrfs may assign another block group before the resize begins.
+	newSize := max(targetSize, roundSize(assignedEnd+getMaxBlockGroupBytes(oldSize)+sizeStep))
+	if newSize < oldSize {
+		return i.resize(oldSize, newSize)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if oldSize > 2*targetSize && i == p.current && len(i.layerCounts) == 0 {
+		p.current = nil
+		p.deleteIfUnused(i)
+	}
+	return nil
+}
+
+// makeRoomForRemount gives metadata some space in a full image.
+func (i *image) makeRoomForRemount() error {
+	i.resizeMutex.Lock()
+	defer i.resizeMutex.Unlock()
+	i.remountTime = time.Now()
+	usage, usageErr := btrfs.GetDeviceUsage(i.root)
+	space, err := snapshot.GetDiskSpace(filepath.Dir(i.path))
+	isFull := usage.TotalBytes-usage.AssignedBytes < remountBytes/2 && usage.TotalBytes >= btrfs.MinResizeBytes
+	if err = errors.Join(usageErr, err); err == nil && isFull && space.FreeBytes >= remountBytes+minCommitBytes {
+		err = i.resize(usage.TotalBytes, usage.TotalBytes+remountBytes)
+	}
+	return errors.Join(err, i.updateParentQuota())
 }
 
 // resize orders its steps so that, also after a crash, the file system is never larger than the allocated file.
@@ -157,57 +199,33 @@ func (i *image) allocateRange(file *os.File, startOffset, endOffset int64) error
 	if i.isSparse {
 		return file.Truncate(endOffset)
 	}
-	err := unix.Fallocate(int(file.Fd()), 0, startOffset, endOffset-startOffset)
-	for errors.Is(err, unix.EINTR) {
-		err = unix.Fallocate(int(file.Fd()), 0, startOffset, endOffset-startOffset)
-	}
-	if err != nil {
+	if err := allocate(int(file.Fd()), 0, startOffset, endOffset); err != nil {
 		return fmt.Errorf("allocate %d bytes for %q: %w", endOffset-startOffset, file.Name(), err)
 	}
 	return nil
 }
 
-// fillHoles allocates the whole file, and sets hasHoles.
+func allocate(file int, mode uint32, startOffset, endOffset int64) error {
+	for {
+		if err := unix.Fallocate(file, mode, startOffset, endOffset-startOffset); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("fallocate", err)
+		}
+	}
+}
+
+// fillHoles allocates the whole file, and sets hasHoles. XFS refuses a range that exceeds its free space, even if the range is allocated.
 func (i *image) fillHoles() error {
-	const statBlockSize = 512
+	const statBlockSize, pieceBytes = 512, 4 << 20
 	var stat unix.Stat_t
 	err := unix.Fstat(int(i.file.Fd()), &stat)
-	if err == nil {
-		err = i.allocateRange(i.file, 0, stat.Size)
+	if err == nil && i.allocateRange(i.file, 0, stat.Size) != nil {
+		for offset := int64(0); offset < stat.Size && err == nil; offset += pieceBytes {
+			err = i.allocateRange(i.file, offset, min(offset+pieceBytes, stat.Size))
+		}
 	}
-	// XFS refuses a range that exceeds its free space, even if the range is allocated.
 	if unix.Fstat(int(i.file.Fd()), &stat) == nil && stat.Blocks*statBlockSize >= stat.Size {
 		err = nil
 	}
 	i.hasHoles.Store(err != nil)
 	return err
-}
-
-// eraseFreedBlocks punches the free blocks out of the file, and allocates them again.
-// A loop device has no other way to zero them, so it waits while another program is filling the disk.
-func (i *image) eraseFreedBlocks() (err error) {
-	i.resizeMutex.Lock()
-	defer i.resizeMutex.Unlock()
-	if i.file == nil || i.isDeleted() {
-		return nil
-	} else if deletionErr := i.deletionErr.Load(); deletionErr != nil {
-		return fmt.Errorf("%q has files of an ended mount until the executor restarts: %w", i.path, *deletionErr)
-	} else if !i.hasFreedBlocks.Swap(false) {
-		return nil
-	}
-	defer func() {
-		if err != nil {
-			i.hasFreedBlocks.Store(true)
-		}
-	}()
-	if err := errors.Join(btrfs.RewriteMetadata(i.root), btrfs.CommitTransaction(i.root)); err != nil {
-		return err
-	}
-	space, err := snapshot.GetDiskSpace(filepath.Dir(i.path))
-	if err != nil {
-		return err
-	} else if space.FreeBytes < getReserveBytes(space)/2 {
-		return apierror.New(apierror.NoSpace, "the file system of %q has %d free bytes, too few to erase that file's free blocks", i.path, space.FreeBytes)
-	}
-	return errors.Join(btrfs.Trim(i.root), i.fillHoles(), i.file.Sync())
 }

@@ -1,0 +1,192 @@
+package pool
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/platform/btrfs"
+)
+
+const pageBytes = 4096
+
+// deleteMarkedLayer ends a layer that has stored the returned marker as content, as a name and as a link's target.
+func (f *fixture) deleteMarkedLayer() (marker []byte) {
+	text := rand.Text()
+	l := f.createLayer("marked", 0)
+	require.NoError(f, os.Symlink(text, getFilePath(l, "link")))
+	_, err := f.appendBlocks(getFilePath(l, text), bytes.Repeat([]byte(text), 1000), 1<<20)
+	require.NoError(f, errors.Join(err, unix.Syncfs(l.image.root)))
+	f.deleteLayer(l)
+	_, err = btrfs.CommitTransaction(l.image.root)
+	require.NoError(f, err)
+	return []byte(text)
+}
+
+func (f *fixture) hasInImage(marker []byte) bool {
+	content, err := os.ReadFile(f.current.path)
+	require.NoError(f, err)
+	return bytes.Contains(content, marker)
+}
+
+// remount closes the pool and opens it again, so that later reads come from its file.
+func (f *fixture) remount(names ...string) (layers []*Layer) {
+	f.Close()
+	f.open(names)
+	for _, name := range names {
+		l, err := f.ReopenLayer(name)
+		require.NoError(f, err)
+		layers = append(layers, l)
+	}
+	return layers
+}
+
+func TestErasureCoversPreallocatedBlocks(t *testing.T) {
+	f := newFixture(t, 64<<20)
+	l, marker := f.createLayer("live", 0), f.deleteMarkedLayer()
+	file, err := os.Create(getFilePath(l, "journal"))
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte("own"), 0)
+	require.NoError(t, errors.Join(err, unix.Fallocate(int(file.Fd()), 0, 0, 6<<20), file.Sync()))
+	require.True(t, f.hasInImage(marker))
+	require.NoError(t, f.EraseFreedBlocks())
+	require.False(t, f.hasInImage(marker))
+	f.requireAllocated()
+}
+
+// After a relocation each overwrite would be copied, and the file's old extent would stay charged.
+func TestOverwritesNeedNoSpaceAfterAnErasureOrAShrink(t *testing.T) {
+	const fileBytes = 16 << 20
+	f := newFixture(t, 64<<20)
+	ended, l := f.createLayer("ended", 0), f.createLayer("live", fileBytes*5/4)
+	for index := range 16 {
+		f.adjustSize(f.current)
+		file, err := os.Create(getFilePath(ended, fmt.Sprint(index)))
+		require.NoError(t, errors.Join(err, unix.Fallocate(int(file.Fd()), 0, 0, 32<<20), file.Close()))
+	}
+	_, err := f.appendBlocks(getFilePath(l, "database"), make([]byte, fileBytes), fileBytes)
+	require.NoError(t, err)
+	f.deleteLayer(ended)
+	require.NoError(t, f.EraseFreedBlocks())
+	usage, err := btrfs.GetDeviceUsage(l.image.root)
+	require.NoError(t, err)
+	l.image.resizeMutex.Lock()
+	err = f.shrink(l.image, usage.TotalBytes, btrfs.MinResizeBytes)
+	l.image.resizeMutex.Unlock()
+	require.NoError(t, err)
+	file, err := os.OpenFile(getFilePath(l, "database"), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	for offset := int64(pageBytes); offset < fileBytes; offset += 1 << 20 {
+		_, err := file.WriteAt(make([]byte, 1<<20-pageBytes), offset)
+		require.NoError(t, errors.Join(err, file.Sync()))
+	}
+}
+
+// changeFile makes one random change of a file below l, and the same of files.
+func changeFile(l *Layer, files map[string][]byte, random *mathrand.Rand) error {
+	name := fmt.Sprint(random.IntN(40))
+	file, err := os.OpenFile(getFilePath(l, name), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	offset, data := random.IntN(32*pageBytes), make([]byte, 1+random.IntN(8*pageBytes))
+	content := append(files[name], make([]byte, max(offset+len(data)-len(files[name]), 0))...)
+	switch operation := random.IntN(10); operation {
+	case 0:
+		delete(files, name)
+		return os.Remove(file.Name())
+	case 1:
+		files[name] = content[:offset]
+		return file.Truncate(int64(offset))
+	case 2, 3:
+		files[name] = content
+		return unix.Fallocate(int(file.Fd()), 0, int64(offset), int64(len(data)))
+	default:
+		rand.Read(data)
+		copy(content[offset:], data)
+		files[name] = content
+		if _, err = file.WriteAt(data, int64(offset)); err == nil && operation < 7 {
+			err = file.Sync()
+		}
+		return err
+	}
+}
+
+func TestErasureBesideWritersKeepsTheirContent(t *testing.T) {
+	f := newFixture(t, 64<<20)
+	names, expectedFiles := []string{"a", "b", "c"}, []map[string][]byte{{}, {}, {}}
+	var isStopped atomic.Bool
+	var writers sync.WaitGroup
+	stopWriters := func() { isStopped.Store(true); writers.Wait() }
+	defer stopWriters()
+	for index, name := range names {
+		l, random := f.createLayer(name, 0), mathrand.New(mathrand.NewPCG(uint64(index), 0))
+		writers.Go(func() {
+			for !isStopped.Load() && assert.NoError(t, changeFile(l, expectedFiles[index], random)) {
+			}
+		})
+	}
+	for range 4 {
+		marker := f.deleteMarkedLayer()
+		require.NoError(t, f.EraseFreedBlocks())
+		require.False(t, f.hasInImage(marker))
+	}
+	stopWriters()
+	for index, l := range f.remount(names...) {
+		for name, expected := range expectedFiles[index] {
+			actual, err := os.ReadFile(getFilePath(l, name))
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(expected, actual), "file %s of layer %s", name, l.name)
+		}
+	}
+}
+
+func TestOpenThawsTheImageOfAKilledEraser(t *testing.T) {
+	f := newFixture(t, 64<<20)
+	root, err := f.createLayer("live", 0).OpenDirectory()
+	require.NoError(t, err)
+	defer unix.Close(root)
+	f.Close()
+	require.NoError(t, btrfs.Freeze(root))
+	defer btrfs.Thaw(root) //nolint:errcheck // It matters only after a failure.
+	f.open([]string{"live"})
+	require.NoError(t, errors.Join(btrfs.Freeze(root), btrfs.Thaw(root)), "a frozen file system refuses a freeze")
+}
+
+func TestLayersReachTheParentQuotaOnAnOlderKernel(t *testing.T) {
+	defer func(original func() bool) { needsParentQuota = original }(needsParentQuota)
+	needsParentQuota = func() bool { return true }
+	f := newFixture(t, 64<<20)
+	layers := []*Layer{f.createLayer("first", 0), f.createLayer("second", 0)}
+	f.startClosing() // The image keeps its size from here on.
+	f.background.Wait()
+	usage, err := btrfs.GetDeviceUsage(f.current.root)
+	require.NoError(t, err)
+	limitBytes, writtenBytes := usage.TotalBytes-f.current.getWithheldBytes(usage.TotalBytes), int64(0)
+	for _, l := range layers {
+		var byteCount int64
+		byteCount, err = f.appendBlocks(getFilePath(l, "file"), make([]byte, 1<<20), limitBytes*3/4)
+		writtenBytes += byteCount
+	}
+	require.ErrorIs(t, err, unix.EDQUOT)
+	require.InDelta(t, limitBytes, writtenBytes, 4<<20)
+
+	for _, l := range layers {
+		require.NoError(t, l.PrepareRemount())
+		_, err = f.appendBlocks(getFilePath(l, "file"), make([]byte, 1<<20), 2<<20)
+		require.NoError(t, err)
+	}
+}
