@@ -279,6 +279,8 @@ type CommitResult struct {
 	MergedPaths []string `json:"merged_paths,omitempty"`
 	// GenerationID is for the PutOptions or WatchOptions that name Generation. A replayed commit without changes may have none.
 	GenerationID string `json:"generation_id,omitempty"`
+	// Warnings describe effects that the caller may not expect, such as a move of the workspace to another Git branch.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Commit saves the changes of the mount at directory as a new generation. After any error the mount keeps them.
@@ -328,7 +330,7 @@ func convertCommitResult(response *pb.CommitResponse) CommitResult {
 	return CommitResult{
 		Workspace: response.GetWorkspace(), Generation: response.GetGeneration(), Changed: response.GetChanged(), Timings: response.GetTimings(),
 		Attempts: int(response.GetAttempts()), Skipped: convertAll(response.GetSkipped(), convertSkipped), Replayed: response.GetReplayed(),
-		GenerationID: hex.EncodeToString(response.GetGenerationId()),
+		GenerationID: hex.EncodeToString(response.GetGenerationId()), Warnings: response.GetWarnings(),
 	}
 }
 

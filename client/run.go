@@ -85,6 +85,8 @@ type RunResult struct {
 	Attempts   int           `json:"attempts"`
 	Executions int           `json:"executions"`
 	Skipped    []SkippedPath `json:"skipped"`
+	// Warnings are those of CommitResult.
+	Warnings []string `json:"warnings,omitempty"`
 	// Replayed says that Generation is that of an earlier commit with the same Commit.RequestID, and this run saved nothing.
 	Replayed bool `json:"replayed"`
 	// Checkpoint is the ID of the proposal of a run with Propose. Generation is then the run's base, and Changed is false.
@@ -309,6 +311,7 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 		return "", err
 	}
 	r.result.Generation, r.result.GenerationID, r.result.Changed, r.result.Skipped = commit.Generation, commit.GenerationID, commit.Changed, commit.Skipped
+	r.result.Warnings = commit.Warnings
 	r.result.Attempts, r.result.Replayed = r.result.Attempts+commit.Attempts, commit.Replayed
 	return mount.Path, err
 }

@@ -102,6 +102,7 @@ func (a *app) printCommitted(result client.CommitResult, err error) error {
 		for _, path := range result.MergedPaths {
 			out.printLine("merged    %s", formatPath(path))
 		}
+		out.printWarnings(result.Warnings)
 		if out.printSkipped(result.Skipped); result.Replayed {
 			out.printLine("Replayed: an earlier request with this ID gave generation %d of %s, and this command saved nothing", result.Generation, result.Workspace)
 		} else if result.Changed {

@@ -28,6 +28,7 @@ snapws merge notes --fork experiment`,
 				return a.printCommitted(result, err)
 			}
 			return a.printResult(result, func(out *textWriter) {
+				out.printWarnings(result.Warnings)
 				if out.printSkipped(result.Skipped); result.Changed {
 					out.printLine("The merge would be accepted on generation %d of %s", result.Generation, result.Workspace)
 				} else {

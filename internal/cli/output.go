@@ -69,6 +69,12 @@ func (w *textWriter) printSkipped(skipped []client.SkippedPath) {
 	}
 }
 
+func (w *textWriter) printWarnings(warnings []string) {
+	for _, warning := range warnings {
+		w.printLine("warning   %s", warning)
+	}
+}
+
 // maxSkippedLines bounds the printed paths of one reason. A run that installs dependencies skips thousands.
 const maxSkippedLines = 50
 

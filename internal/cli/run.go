@@ -172,6 +172,9 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 	for _, skipped := range describeSkipped(report.Skipped) {
 		fmt.Fprintf(&a.stderr, "snapws: skipped %s (%s)\n", skipped.Path, escapeText(skipped.Reason))
 	}
+	for _, warning := range report.Warnings {
+		fmt.Fprintf(&a.stderr, "snapws: warning: %s\n", escapeText(warning))
+	}
 	if !report.KeptUntil.IsZero() {
 		fmt.Fprintf(&a.stderr, "snapws: the executor has not confirmed that the mount is kept at %s; it can expire from %s on, unless you run 'snapws renew' "+
 			"on it with --ttl 0\n", formatPath(report.KeptPath), formatTime(report.KeptUntil))

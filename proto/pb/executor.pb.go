@@ -1526,7 +1526,9 @@ type CommitResponse struct {
 	// Only for CommitFiles and Put. The sent files whose saved content may have another commit's changes.
 	MergedPaths [][]byte `protobuf:"bytes,42,rep,name=merged_paths,json=mergedPaths,proto3" json:"merged_paths,omitempty"`
 	// The milliseconds of this call, by phase.
-	Timings       map[string]float64 `protobuf:"bytes,70,rep,name=timings,proto3" json:"timings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Timings map[string]float64 `protobuf:"bytes,70,rep,name=timings,proto3" json:"timings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Effects that the caller may not expect, such as a move of the workspace to another Git branch.
+	Warnings      []string `protobuf:"bytes,71,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1634,6 +1636,13 @@ func (x *CommitResponse) GetMergedPaths() [][]byte {
 func (x *CommitResponse) GetTimings() map[string]float64 {
 	if x != nil {
 		return x.Timings
+	}
+	return nil
+}
+
+func (x *CommitResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -4371,7 +4380,7 @@ const file_executor_proto_rawDesc = "" +
 	"\vsaved_paths\x182 \x03(\fR\n" +
 	"savedPaths\x12#\n" +
 	"\romitted_paths\x183 \x03(\fR\fomittedPaths\x12,\n" +
-	"\x12accept_stale_reads\x184 \x01(\bR\x10acceptStaleReads\"\xe6\x03\n" +
+	"\x12accept_stale_reads\x184 \x01(\bR\x10acceptStaleReads\"\x82\x04\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1e\n" +
 	"\n" +
@@ -4385,7 +4394,8 @@ const file_executor_proto_rawDesc = "" +
 	"\afork_id\x18( \x01(\fR\x06forkId\x12#\n" +
 	"\rgeneration_id\x18\x15 \x01(\fR\fgenerationId\x12!\n" +
 	"\fmerged_paths\x18* \x03(\fR\vmergedPaths\x12@\n" +
-	"\atimings\x18F \x03(\v2&.snapws.v1.CommitResponse.TimingsEntryR\atimings\x1a:\n" +
+	"\atimings\x18F \x03(\v2&.snapws.v1.CommitResponse.TimingsEntryR\atimings\x12\x1a\n" +
+	"\bwarnings\x18G \x03(\tR\bwarnings\x1a:\n" +
 	"\fTimingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xad\x01\n" +

@@ -81,6 +81,13 @@ var rebaseScripts = map[string]string{
 		snapws rebase m --live
 		equals "$(stat -c '%h %Y' m/other m/second | xargs) $(list_changes m)" "2 2000000000 2 2000000000 "`,
 
+	"PlainRebaseKeepsATouchOfAnIncomingFile": createMount + `
+		upstream 'echo 1 >stamp'; echo 1 >m/own
+		snapws rebase m --live; touch -d @2000000000 m/stamp
+		upstream 'echo 1 >unrelated'
+		snapws rebase m; snapws commit m; snapws mount $WS fresh
+		equals "$(stat -c %Y fresh/stamp)" 2000000000`,
+
 	"BadRequestsAreRefused": `
 		snapws create $WS; snapws mount $WS plain
 		fails invalid_argument snapws rebase plain --live

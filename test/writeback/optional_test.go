@@ -25,9 +25,7 @@ func newIgnoringWorkspace(t *testing.T, cluster *testcluster.Cluster, ignored, s
 }
 
 func TestChangeIsSavedUnlessAllEvidenceMakesItOptional(t *testing.T) {
-	testcluster.RequireIntegration(t)
-	requireTools(t, "git")
-	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for name, c := range map[string]struct{ ignored, base, script, path string }{
 			"an ignored parent":       {"/data/ target/", "mkdir -p data/target; echo old > data/target/a", "", "data/target/a"},
 			"a new exception":         {"build/", "", "echo '!/build/' >> .gitignore; mkdir build", "build/a"},
@@ -61,9 +59,7 @@ func TestNamedOutputIsMergedAndNotDropped(t *testing.T) {
 }
 
 func TestDatabaseOfAPackageIsSkippedWithItsPackage(t *testing.T) {
-	testcluster.RequireIntegration(t)
-	requireTools(t, "git")
-	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newIgnoringWorkspace(t, cluster, "node_modules/ dist/", "mkdir -p node_modules/p dist; echo 1 | tee node_modules/p/index.js node_modules/p/words.db")
 		const upgrade = "echo 2 | tee node_modules/p/index.js node_modules/p/words.db"
 		first, second := w.mount(0, "git switch -qc job; echo 2 > dist/results.db; "+upgrade), w.mount(0, upgrade)
@@ -75,9 +71,7 @@ func TestDatabaseOfAPackageIsSkippedWithItsPackage(t *testing.T) {
 
 // Each run is accepted at once, although another commit came first and has built too.
 func TestOrdinaryWorkIsSavedBesideAConcurrentCommit(t *testing.T) {
-	testcluster.RequireIntegration(t)
-	requireTools(t, "git")
-	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const build = `rm -rf dist node_modules; mkdir -p node_modules/p dist; echo 'export {};' > node_modules/p/empty.d.ts; cp -r src dist
 			echo $$ | tee dist/bundle.js node_modules/p/index.js tsconfig.tsbuildinfo .coverage`
 		w := newIgnoringWorkspace(t, cluster, "node_modules/ dist/ .coverage '*.tsbuildinfo'", "mkdir src")

@@ -23,20 +23,20 @@ type OptionalInput struct {
 //
 // A regenerable change is required if the caller named, saved or sent it, or if it is the target of a move. Any other may yield to
 // upstream's change of the same path. It is also optional, which means omitted after any other commit, unless the remaining changes need it,
-// it may be a moved source, or it is a deletion below a root that the run has not rebuilt.
+// it is saved per path, or it is a deletion below a root that the run has not rebuilt.
 type OptionalChanges struct {
 	*Outputs
 	// OmittedMoves maps the targets of the moves between optional paths to their sources.
 	OmittedMoves map[string]string
-	// SavesCacheFiles says that a source may have moved to a file that IsPartlySavable, so that none of those is optional.
+	// SavesCacheFiles says that a change IsSavedPerPath.
 	SavesCacheFiles bool
 
-	isRequired, isOptional map[string]bool
+	isRequired, isOptional, isSavedPerPath map[string]bool
 }
 
 // FindOptionalChanges decides about input.Changes. Without the optional ones, they are a valid delta.
 func FindOptionalChanges(input OptionalInput) *OptionalChanges {
-	o := &OptionalChanges{Outputs: input.Outputs, isRequired: map[string]bool{}, isOptional: map[string]bool{}}
+	o := &OptionalChanges{Outputs: input.Outputs, isRequired: map[string]bool{}, isOptional: map[string]bool{}, isSavedPerPath: map[string]bool{}}
 	sources := map[string]string{}
 	for _, move := range input.Moves {
 		if move.Target != "" && (sources[move.Target] == "" || !o.IsRegenerable(manifest.Entry{Path: move.Source})) {
@@ -48,6 +48,7 @@ func FindOptionalChanges(input OptionalInput) *OptionalChanges {
 		o.isRequired[target] = true
 	}
 	mayEnterCache, isRebuilt := input.Moves.mayEnterCache(o.Outputs), map[string]bool{}
+	isHookDirectory := o.findNewHookDirectories(input.Changes)
 	var deletions []manifest.Entry
 	for c := range input.Changes.All() {
 		path := c.After.Path
@@ -59,8 +60,8 @@ func FindOptionalChanges(input OptionalInput) *OptionalChanges {
 			o.isRequired[path] = true
 		case !c.After.Exists():
 			deletions = append(deletions, c.Before)
-		case mayEnterCache && isFileOrLink(c.After) && o.IsPartlySavable(path):
-			o.SavesCacheFiles = true
+		case isFileOrLink(c.After) && (mayEnterCache && o.IsPartlySavable(path) || len(isHookDirectory) > 0 && IsBelowAny(path, isHookDirectory)):
+			o.SavesCacheFiles, o.isSavedPerPath[path] = true, true
 		default:
 			o.isOptional[path], isRebuilt[o.getClass(c.After).root] = true, true
 		}
@@ -76,6 +77,10 @@ func FindOptionalChanges(input OptionalInput) *OptionalChanges {
 
 // Contains reports whether storage omits the change of path if another commit came first.
 func (o *OptionalChanges) Contains(path string) bool { return o.isOptional[path] }
+
+// IsSavedPerPath reports whether the regenerable file at path yields only to upstream's change of that path. That holds in a cache directory
+// to which a source may have moved, and for the hooks that the commit's Git configuration newly names.
+func (o *OptionalChanges) IsSavedPerPath(path string) bool { return o.isSavedPerPath[path] }
 
 // IsDisplaceable reports whether upstream's change of path refuses no commit, even without --merge.
 func (o *OptionalChanges) IsDisplaceable(path string) bool {

@@ -94,7 +94,30 @@ func CheckMoveTargets(input TargetInput) (dependencies []string, _ error) {
 		return nil, apierror.New(apierror.InvalidArgument, "the saved file %q is deleted, and the executor has not recorded whether it was moved to an excluded "+
 			"path such as %q; nothing was committed: repeat the commit with --omit . and with --save PATH for each moved file to keep", source, target)
 	}
-	return dependencies, nil
+	return dependencies, input.checkPrivateOutputs(deletedPaths)
+}
+
+// checkPrivateOutputs refuses a commit that skips the outputs of a private checkout, if one of deletedPaths may have moved to any of them.
+func (input TargetInput) checkPrivateOutputs(deletedPaths []string) error {
+	deletedPaths = slices.DeleteFunc(deletedPaths, IsInGitDirectory)
+	if len(deletedPaths) == 0 || !input.Moves.HasUnknownTarget() {
+		return nil
+	}
+	var outputPaths []string
+	for path, reason := range input.Private.Reasons {
+		if reason == ReasonPrivateOutput && isFileOrLink(input.Outputs.own.Get(path)) && !IsToolState(path) {
+			outputPaths = append(outputPaths, path)
+		}
+	}
+	slices.Sort(outputPaths)
+	source, target, exists := FindUntracedDeletion(input.Moves, deletedPaths, outputPaths, input.Overrides)
+	if !exists {
+		return nil
+	}
+	refusal := apierror.New(apierror.Conflict, "the saved file %q is deleted, and the executor has not recorded whether it was moved to an output that a private "+
+		"checkout skips, such as %q; nothing was committed: repeat the commit with --omit . and with --save PATH for each moved file to keep", source, target)
+	refusal.Conflicts = []*pb.Conflict{{Path: []byte(source)}}
+	return refusal
 }
 
 func (input TargetInput) isExcluded(target string) bool {

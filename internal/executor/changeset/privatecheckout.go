@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
+	"path"
 	"regexp"
 	"runtime"
 	"slices"
@@ -17,6 +19,8 @@ import (
 	"github.com/quillfern/snapws/internal/executor/gitindex"
 	"github.com/quillfern/snapws/internal/executor/gitrepo"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/snapshot/renames"
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
@@ -24,9 +28,12 @@ import (
 //
 //   - The index has the tree of the commit that HEAD's branch names, apart from shared paths.
 //   - Each skipped file has the bytes of its entry's blob, and the repository has that blob. So does the file of each changed entry.
-//   - Each skipped deletion is that of a path which only the saved index has.
-//   - No skipped output is the target of a move whose deletion is saved.
+//   - Each skipped deletion is that of a path which only the saved index has, or of a file that moved with the directory of one.
+//   - No skipped output is required.
 //   - The other changes are a valid delta without the skipped ones, and split no atomic group.
+//
+// The workspace's checkout must stay valid too. While HEAD is skipped, so is every deletion of an object and every other file of
+// the checkout's state, and the index and the tracked files follow only the workspace's branch.
 //
 // Without that proof nothing of the work tree is skipped. See journal/private-checkouts.md.
 
@@ -34,10 +41,14 @@ import (
 const (
 	ReasonPrivateCheckout = "part of a private Git checkout, whose branch is saved"
 	ReasonPrivateOutput   = "regenerable, in a private Git checkout"
+	reasonRetainedObject  = "deletion of a Git object, which the workspace's checkout may need"
+	reasonFetchedBranch   = "update of the workspace's Git branch from a remote, by a private checkout"
 )
 
-// errShared says that a checkout is saved as under the rule shared.
-var errShared = errors.New("the checkout is not proved recoverable")
+// A sharedError says why a checkout is saved as under the rule shared.
+type sharedError string
+
+func (e sharedError) Error() string { return string(e) }
 
 // getWorkTreeSetting matches each config that may move the work tree away from the parent of the Git directory.
 var getWorkTreeSetting = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?im)(^|\])\s*worktree\s*=`) })
@@ -49,9 +60,13 @@ type CheckoutInput struct {
 	// Changes are those from Saved to Own that the commit would save under the rule shared.
 	Saved, Own gitindex.Source
 	Changes    List
-	// IsIncluded reports whether --save covers a path.
-	IsIncluded func(path string) bool
-	FindMoves  func() (Moves, error)
+	// Selection has the paths of --path, and Included those of --save. Either may be nil.
+	Selection, Included snapshot.Selection
+	FindMoves           func() (Moves, error)
+}
+
+func (c CheckoutInput) isIncluded(path string) bool {
+	return c.Included != nil && c.Included.Contains(path)
 }
 
 // PrivateCheckouts is what a commit leaves out. The zero value leaves out nothing.
@@ -62,10 +77,13 @@ type PrivateCheckouts struct {
 	WorkTrees []string
 	// Conflicts gives, by path, each moved branch of the base that no checkout of the mount matches.
 	Conflicts map[string]string
+	// Warnings describe the checkouts that are saved for lack of a proof, and so move the workspace to another branch.
+	Warnings []string
 }
 
 // FindPrivateCheckouts examines each repository whose HEAD is among the changes. It reads nothing if there is none.
 func FindPrivateCheckouts(ctx context.Context, input CheckoutInput) (result PrivateCheckouts, _ error) {
+	input.FindMoves = sync.OnceValues(input.FindMoves)
 	for _, listed := range input.Changes {
 		prefix, isHead := strings.CutSuffix(listed.GetPath(), ".git/HEAD")
 		if !isHead || listed.Group == nil || prefix != "" && !strings.HasSuffix(prefix, "/") {
@@ -79,8 +97,18 @@ func FindPrivateCheckouts(ctx context.Context, input CheckoutInput) (result Priv
 			CheckoutInput: input, prefix: prefix, gitDirectory: prefix + ".git", reasons: map[string]string{},
 			savedRepository: gitrepo.Open(ctx, input.Saved, prefix+".git"), ownRepository: gitrepo.Open(ctx, input.Own, prefix+".git"),
 		}
-		err := c.plan(ctx)
-		if err = cmp.Or(c.savedRepository.Err, c.ownRepository.Err, err); errors.Is(err, errShared) {
+		baseBranch, branch := c.savedRepository.ReadBranch(), c.ownRepository.ReadBranch()
+		isPrivate := branch != baseBranch && !c.isIncluded(listed.GetPath())
+		var err error
+		if isPrivate {
+			err = c.plan(ctx, baseBranch, branch)
+		}
+		err = cmp.Or(c.savedRepository.Err, c.ownRepository.Err, err)
+		if reason, isShared := errors.AsType[sharedError](err); isShared {
+			result.Warnings = append(result.Warnings, fmt.Sprintf("the workspace's checkout of %q moves from %s to %s, because %s",
+				c.gitDirectory, describeBranch(baseBranch), describeBranch(branch), reason))
+			continue
+		} else if err == nil && !isPrivate {
 			continue
 		} else if err != nil {
 			return PrivateCheckouts{}, err
@@ -96,6 +124,13 @@ func FindPrivateCheckouts(ctx context.Context, input CheckoutInput) (result Priv
 		}
 	}
 	return result, nil
+}
+
+func describeBranch(ref string) string {
+	if ref == "" {
+		return "a detached HEAD"
+	}
+	return fmt.Sprintf("the branch %q", strings.TrimPrefix(ref, "refs/heads/"))
 }
 
 // Undo returns own with the entries of saved at the skipped paths.
@@ -136,19 +171,18 @@ type checkoutPlan struct {
 }
 
 func (c *checkoutPlan) isShared(path string) bool {
-	return c.Rules.IsGitShared(path) || c.IsIncluded(path)
+	return c.Rules.IsGitShared(path) || c.isIncluded(path)
 }
 
-func (c *checkoutPlan) plan(ctx context.Context) error {
-	baseBranch, branch := c.savedRepository.ReadBranch(), c.ownRepository.ReadBranch()
-	if branch == "" || branch == baseBranch || c.IsIncluded(c.gitDirectory+"/HEAD") || !c.hasSupportedState() {
-		return errShared
+func (c *checkoutPlan) plan(ctx context.Context, baseBranch, branch string) error {
+	if err := c.checkBranches(ctx, baseBranch, branch); err != nil {
+		return err
 	}
 	if err := c.readIndexes(ctx); err != nil {
 		return err
 	}
 	if !c.matchesCommit(c.ownRepository.ReadRef(branch)) {
-		return errShared
+		return sharedError("the index has an uncommitted change")
 	}
 	unproved, err := c.skipTrackedFiles()
 	if err == nil {
@@ -157,15 +191,47 @@ func (c *checkoutPlan) plan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if baseBranch != "" && !bytes.Equal(c.savedRepository.ReadRef(baseBranch), c.ownRepository.ReadRef(baseBranch)) {
-		return c.planMovedBranch(baseBranch)
+	if commitID := c.ownRepository.ReadRef(baseBranch); baseBranch != "" && !bytes.Equal(c.savedRepository.ReadRef(baseBranch), commitID) {
+		switch {
+		case commitID == nil: // The saved HEAD would name no commit.
+			return sharedError("the run renamed or deleted the former")
+		case c.matchesCommit(commitID): // The index and the files must be those of the new commit, or the next run's commit would revert that.
+			clear(c.reasons)
+			c.skipGitFiles()
+			return c.skipDirectories()
+		case !c.skipFetchedBranch(baseBranch, commitID):
+			clear(c.reasons)
+			c.unmatchedBranch = baseBranch
+			return nil
+		}
 	}
 	c.skipsFiles = true
-	c.skipGitFiles(func(name string) bool { return name == "index" || strings.HasPrefix(name, "sharedindex.") })
+	c.skipGitFiles()
+	if err := c.skipMovedFiles(); err != nil {
+		return err
+	}
 	if err := c.skipOutputs(); err != nil {
 		return err
 	}
 	return c.skipDirectories()
+}
+
+// checkBranches requires that the workspace's checkout can stay on baseBranch, whatever the run did to branch.
+func (c *checkoutPlan) checkBranches(ctx context.Context, baseBranch, branch string) error {
+	switch {
+	case branch == "":
+		return sharedError("no branch has the run's checkout")
+	case !c.hasSupportedState():
+		return sharedError("an operation is in progress, or the repository has core.worktree or an unsupported format")
+	case baseBranch != "" && c.savedRepository.ReadRef(baseBranch) == nil && isFileOrLink(c.Saved.Tree.Get(c.gitDirectory+"/"+baseBranch)):
+		return sharedError("the former is a symbolic ref")
+	}
+	for _, source := range []gitindex.Source{c.Saved, c.Own} {
+		if isTracked, err := gitindex.NewTracker(source).IsTrackedAtOrBelow(ctx, strings.TrimSuffix(c.prefix, "/")); isTracked || err != nil {
+			return cmp.Or(err, error(sharedError("an outer repository tracks its work tree")))
+		}
+	}
+	return nil
 }
 
 // hasSupportedState is false for a format outside the supported list, a work tree elsewhere, and an operation in progress.
@@ -198,8 +264,10 @@ func (c *checkoutPlan) readIndexes(ctx context.Context) error {
 		}
 		return submodules
 	}
-	if !isSavedSupported || !isOwnSupported || !slices.Equal(listSubmodules(savedIndex), listSubmodules(ownIndex)) {
-		return errShared
+	if !isSavedSupported || !isOwnSupported {
+		return sharedError("the index has a conflict or an unsupported form")
+	} else if !slices.Equal(listSubmodules(savedIndex), listSubmodules(ownIndex)) {
+		return sharedError("the run changed the commit of a submodule")
 	}
 	c.savedIndex, c.ownIndex = savedIndex, ownIndex
 	return nil
@@ -210,26 +278,43 @@ func (c *checkoutPlan) matchesCommit(commitID []byte) bool {
 	return c.ownRepository.MatchesTree(c.ownIndex, c.ownRepository.ReadCommitTree(commitID), isShared)
 }
 
-// planMovedBranch keeps HEAD on the base's branch. The index and the files must then be those of its new commit, or the next run's commit would revert that.
-func (c *checkoutPlan) planMovedBranch(baseBranch string) error {
-	clear(c.reasons)
-	switch commitID := c.ownRepository.ReadRef(baseBranch); {
-	case commitID == nil: // It was renamed or deleted, so the saved HEAD would name no commit.
-		return errShared
-	case c.matchesCommit(commitID):
-		c.skipGitFiles(func(string) bool { return false })
-	default:
-		c.unmatchedBranch = baseBranch
+// skipFetchedBranch skips the move of baseBranch to commitID, and reports true, if that only repeats a remote-tracking branch, as after `git pull`.
+func (c *checkoutPlan) skipFetchedBranch(baseBranch string, commitID []byte) bool {
+	refPath := c.gitDirectory + "/" + baseBranch
+	if _, isRepacked := c.Changes.Find(c.gitDirectory + "/packed-refs"); isRepacked && !isFileOrLink(c.Saved.Tree.Get(refPath)) {
+		return false
 	}
-	return nil
+	isFetched := func(remote string) bool {
+		return bytes.Equal(c.ownRepository.ReadRef("refs/remotes/"+remote+strings.TrimPrefix(baseBranch, "refs/heads")), commitID)
+	}
+	if !slices.ContainsFunc(c.ownRepository.ListRemotes(), isFetched) {
+		return false
+	}
+	for _, path := range []string{refPath, c.gitDirectory + "/logs/" + baseBranch} {
+		if _, isChanged := c.Changes.Find(path); isChanged {
+			c.reasons[path] = reasonFetchedBranch
+		}
+	}
+	return true
 }
 
-// skipGitFiles skips HEAD with its reflog, and the other files of the Git directory that isSkipped accepts.
-func (c *checkoutPlan) skipGitFiles(isSkipped func(name string) bool) {
+// skipGitFiles skips the state of the checkout, with its index if skipsFiles is set, and the deletions of objects.
+// Git pruned those against the mount's HEAD, index and reflog, and not against the workspace's.
+func (c *checkoutPlan) skipGitFiles() {
 	for _, listed := range c.Changes {
 		name, isInside := strings.CutPrefix(listed.GetPath(), c.gitDirectory+"/")
-		if isInside && (name == "HEAD" || name == "logs/HEAD" || isSkipped(name)) {
-			c.reasons[listed.GetPath()] = ReasonPrivateCheckout
+		if !isInside || manifest.IsWithin(name, "worktrees") {
+			continue
+		}
+		before, after := listed.GetEntries()
+		switch part := pathrules.FindGitPart(name, before.Kind, after.Kind); {
+		case manifest.IsWithin(name, "objects"):
+			if !after.Exists() {
+				c.reasons[after.Path] = reasonRetainedObject
+			}
+		case !c.skipsFiles && (name == "index" || strings.HasPrefix(name, "sharedindex.")):
+		case name == "HEAD", part == pathrules.GitCheckout, part == pathrules.GitLastResult, part == pathrules.GitHeadLog:
+			c.reasons[after.Path] = ReasonPrivateCheckout
 		}
 	}
 }
@@ -257,7 +342,7 @@ func (c *checkoutPlan) skipTrackedFiles() (unproved gitindex.Entries, _ error) {
 		case isTracked:
 			unproved = append(unproved, entry)
 		case isFileOrLink(change.After):
-			return nil, errShared
+			return nil, sharedError(fmt.Sprintf("the former tracks %q, and the latter does not", change.After.Path))
 		}
 		c.reasons[change.After.Path] = ReasonPrivateCheckout
 	}
@@ -278,18 +363,19 @@ func (c *checkoutPlan) skipTrackedFiles() (unproved gitindex.Entries, _ error) {
 	return unproved, nil
 }
 
-// proveFiles returns errShared unless the repository has the blob of each entry, and the entry's file has its bytes.
+// proveFiles returns a sharedError unless the repository has the blob of each entry, and the entry's file has its bytes.
 func (c *checkoutPlan) proveFiles(ctx context.Context, entries gitindex.Entries) error {
 	if slices.ContainsFunc(entries, func(entry gitindex.Entry) bool { return !c.ownRepository.HasObject(entry.ObjectID) }) {
-		return errShared
+		return sharedError("the repository lacks the blob of a changed file")
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for batch := range slices.Chunk(entries, len(entries)/runtime.GOMAXPROCS(0)+1) {
 		group.Go(func() error {
 			for _, entry := range batch {
-				isMatch, err := gitrepo.MatchesBlob(ctx, c.Own, c.Own.Tree.Get(c.prefix+string(entry.Name)), entry)
+				path := c.prefix + string(entry.Name)
+				isMatch, err := gitrepo.MatchesBlob(ctx, c.Own, c.Own.Tree.Get(path), entry)
 				if err = cmp.Or(err, ctx.Err()); !isMatch || err != nil {
-					return cmp.Or(err, errShared)
+					return cmp.Or(err, error(sharedError(fmt.Sprintf("%q has an uncommitted change, or a filter converts it", path))))
 				}
 			}
 			return nil
@@ -298,9 +384,56 @@ func (c *checkoutPlan) proveFiles(ctx context.Context, entries gitindex.Entries)
 	return group.Wait()
 }
 
-// skipOutputs skips the regenerable paths of the work tree, which were built from its sources.
+// skipMovedFiles skips the move of each untracked file that went with a directory of tracked ones, as in `git mv`, which the workspace keeps.
+// A target with other content is saved.
+func (c *checkoutPlan) skipMovedFiles() error {
+	isKept := map[string]bool{}
+	for path := range c.reasons {
+		if parent, _ := manifest.SplitPath(path); !IsInGitDirectory(path) {
+			for ; parent != "" && !isKept[parent] && !c.Own.Tree.Get(parent).Exists(); parent, _ = manifest.SplitPath(parent) {
+				isKept[parent] = true
+			}
+		}
+	}
+	if len(isKept) == 0 {
+		return nil
+	}
+	type fileKey struct {
+		name, target string
+		content      contentID
+	}
+	getKey := func(entry manifest.Entry) fileKey {
+		return fileKey{path.Base(entry.Path), entry.Target, getContentID(entry)}
+	}
+	sources, isSource := map[fileKey][]manifest.Entry{}, map[string]bool{}
+	for change := range c.allWorkTreeChanges {
+		if source := change.Before; c.reasons[source.Path] == "" && IsBelowAny(source.Path, isKept) && c.Outputs.IsSource(source) {
+			sources[getKey(source)], isSource[source.Path] = append(sources[getKey(source)], source), true
+		}
+	}
+	if len(sources) == 0 {
+		return nil
+	}
+	for change := range c.allWorkTreeChanges {
+		for _, source := range sources[getKey(change.After)] {
+			if !change.Before.Exists() && source.HasSameContent(change.After) {
+				c.reasons[source.Path], c.reasons[change.After.Path] = ReasonPrivateCheckout, ReasonPrivateCheckout
+			}
+		}
+	}
+	moves, err := c.FindMoves()
+	for _, move := range moves {
+		if targetParent, name := manifest.SplitPath(move.Target); isSource[move.Source] && name == path.Base(move.Source) && !c.isShared(move.Target) &&
+			targetParent != "" && !c.Saved.Tree.Get(targetParent).Exists() {
+			c.reasons[move.Source] = ReasonPrivateCheckout
+		}
+	}
+	return err
+}
+
+// skipOutputs skips the regenerable paths of the work tree, which were built from its sources, unless they are required or saved per path.
 func (c *checkoutPlan) skipOutputs() error {
-	workTrees, mayHideMove := map[string]string{}, false
+	workTrees, hasOutputs := map[string]string{}, false
 	for change := range c.allWorkTreeChanges {
 		path, tree := change.After.Path, c.Own.Tree
 		if !change.After.Exists() {
@@ -314,37 +447,28 @@ func (c *checkoutPlan) skipOutputs() error {
 			workTrees[parent] = manifest.GetPrefix(findWorkTree(tree, path))
 		}
 		if workTrees[parent] == c.prefix {
-			c.reasons[path], mayHideMove = ReasonPrivateOutput, mayHideMove || isFileOrLink(change.After) && !IsToolState(path)
+			c.reasons[path], hasOutputs = ReasonPrivateOutput, true
 		}
 	}
-	if !mayHideMove {
+	if !hasOutputs {
 		return nil
 	}
-	isSavedSource := func(change Change) bool {
-		return isFileOrLink(change.Before) && c.reasons[change.Before.Path] == "" && !IsInGitDirectory(change.Before.Path)
-	}
-	hasSavedDeletion := slices.ContainsFunc(c.Changes, func(listed ListedChange) bool {
-		change := listed.Expand()
-		return change.After.Kind != change.Before.Kind && isSavedSource(change)
-	})
 	moves, err := c.FindMoves()
-	for _, move := range moves {
-		source, _ := c.Changes.Find(move.Source)
-		switch {
-		case move.Source != "" && c.reasons[move.Source] != "":
-		case move.Target != "":
-			if c.reasons[move.Target] == ReasonPrivateOutput {
-				delete(c.reasons, move.Target)
-			}
-		case !move.IsOverwritten && (move.Source == "" && hasSavedDeletion || isSavedSource(source) && source.After.Kind != source.Before.Kind):
-			return errShared // The file may have moved to any output.
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	isSaved := func(path string) bool { return c.reasons[path] == "" && !IsInGitDirectory(path) }
+	hasSavedDeletion := slices.ContainsFunc(c.Changes.ListDeletedPaths(), isSaved)
+	moves = slices.DeleteFunc(slices.Clone(moves), func(move renames.Move) bool { return !isSaved(move.Source) || move.Target == "" && !hasSavedDeletion })
+	optional := FindOptionalChanges(OptionalInput{Outputs: c.Outputs, Changes: c.Changes, Moves: moves, Selection: c.Selection, Included: c.Included})
+	maps.DeleteFunc(c.reasons, func(path, reason string) bool {
+		return reason == ReasonPrivateOutput && (optional.IsRequired(path) || optional.IsSavedPerPath(path))
+	})
+	return nil
 }
 
 // skipDirectories skips the creation of each directory that only skipped entries need, and the deletion of each that keeps one.
-// It returns errShared if the other changes are no valid delta, or have a part of an atomic group.
+// It returns a sharedError if the other changes are no valid delta, or have a part of an atomic group.
 func (c *checkoutPlan) skipDirectories() error {
 	// Each has directories: those with a skipped new entry, with a saved entry, and with an entry that stays because its change is skipped.
 	hasSkippedEntry, hasSavedEntry, keepsEntry := map[string]bool{}, map[string]bool{}, map[string]bool{}
@@ -352,24 +476,23 @@ func (c *checkoutPlan) skipDirectories() error {
 	for _, listed := range slices.Backward(c.Changes) { // An entry comes after its directory.
 		change := listed.Expand()
 		path := change.After.Path
-		if manifest.IsWithin(path, c.gitDirectory) {
-			continue
-		}
 		switch isCreated := change.After.Kind == manifest.Directory && change.Before.Kind != manifest.Directory; {
 		case isCreated && hasSavedEntry[path] && change.Before.Exists() && c.reasons[path] == ReasonPrivateCheckout:
-			return errShared
+			return sharedError(fmt.Sprintf("%q is a tracked file of the former, and has untracked files in the latter", path))
 		case isCreated && hasSavedEntry[path]:
 			delete(c.reasons, path)
-		case isCreated && hasSkippedEntry[path] && !change.Before.Exists(), keepsEntry[path] && !change.After.Exists():
+		case isCreated && hasSkippedEntry[path] && !change.Before.Exists() && !manifest.IsWithin(path, c.gitDirectory), keepsEntry[path] && !change.After.Exists():
 			c.reasons[path] = cmp.Or(c.reasons[path], ReasonPrivateCheckout)
 		case keepsEntry[path] && change.After.Kind != manifest.Directory && c.reasons[path] == "":
-			return errShared
+			return sharedError(fmt.Sprintf("%q has tracked files in the former, and is an untracked file in the latter", path))
 		}
 		isSkipped := c.reasons[path] != ""
-		if wasSkipped, isKnown := isGroupSkipped[change.Group]; change.Group != nil && isKnown && wasSkipped != isSkipped {
-			return errShared
+		if change.Group != nil && !manifest.IsWithin(path, c.gitDirectory) {
+			if wasSkipped, isKnown := isGroupSkipped[change.Group]; isKnown && wasSkipped != isSkipped {
+				return sharedError(fmt.Sprintf("only a part of the atomic group of %q is tracked", path))
+			}
+			isGroupSkipped[change.Group] = isSkipped
 		}
-		isGroupSkipped[change.Group] = isSkipped
 		parent, _ := manifest.SplitPath(path)
 		hasSkippedEntry[parent] = hasSkippedEntry[parent] || isSkipped && change.After.Exists()
 		hasSavedEntry[parent] = hasSavedEntry[parent] || !isSkipped && change.After.Exists()

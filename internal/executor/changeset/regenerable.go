@@ -23,7 +23,9 @@ import (
 type Outputs struct {
 	rules            *pathrules.Rules
 	base, saved, own manifest.Tree
-	ctx              context.Context //nolint:containedctx // It serves one call.
+	// sources read saved and own.
+	sources [2]gitindex.Source
+	ctx     context.Context //nolint:containedctx // It serves one call.
 
 	// mutex guards the remaining fields.
 	mutex       sync.Mutex
@@ -48,7 +50,7 @@ type outputClass struct {
 // NewOutputs returns the Outputs of the capture own. base is the mount's generation, and saved is that with the mount's commits.
 func NewOutputs(ctx context.Context, rules *pathrules.Rules, base, saved, own gitindex.Source) *Outputs {
 	return &Outputs{
-		rules: rules, base: base.Tree, saved: saved.Tree, own: own.Tree, ctx: ctx,
+		rules: rules, base: base.Tree, saved: saved.Tree, own: own.Tree, sources: [2]gitindex.Source{saved, own}, ctx: ctx,
 		ignores:  []*gitrepo.IgnoreMatcher{gitrepo.NewIgnoreMatcher(base), gitrepo.NewIgnoreMatcher(own)},
 		trackers: []*gitindex.Tracker{gitindex.NewTracker(own), gitindex.NewTracker(saved)},
 		isAtomic: rules.MemoizeAtomic(), directories: map[string]outputClass{"": {}},
@@ -106,6 +108,25 @@ func (o *Outputs) GetError() error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	return o.err
+}
+
+// findNewHookDirectories returns the directories to which changes set core.hooksPath. Without their files, Git would run no hook.
+func (o *Outputs) findNewHookDirectories(changes List) map[string]bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	isNew := map[string]bool{}
+	for _, listed := range changes {
+		gitDirectory, isConfig := strings.CutSuffix(listed.GetPath(), "/config")
+		if !isConfig || path.Base(gitDirectory) != ".git" {
+			continue
+		}
+		saved, own := gitrepo.Open(o.ctx, o.sources[0], gitDirectory), gitrepo.Open(o.ctx, o.sources[1], gitDirectory)
+		if directory := own.ReadHooksPath(); directory != "" && directory != saved.ReadHooksPath() && !path.IsAbs(directory) {
+			isNew[path.Join(path.Dir(gitDirectory), directory)] = true
+		}
+		o.recordError(cmp.Or(own.Err, saved.Err))
+	}
+	return isNew
 }
 
 func (o *Outputs) getClass(entry manifest.Entry) outputClass {

@@ -70,17 +70,37 @@ func (t *Tracker) readIndex(ctx context.Context, file manifest.Entry) (*index, e
 
 // findIndex returns the index of the work tree at directory, or an Absent entry.
 func (s Source) findIndex(ctx context.Context, directory string) (manifest.Entry, error) {
-	link := s.Tree.Get(manifest.JoinPath(directory, ".git"))
-	gitDirectory := link.Target
-	if link.Kind == manifest.File && link.Size <= chunk.MaxSize {
-		content, err := s.ReadFile(ctx, link)
-		if err != nil {
-			return manifest.Entry{}, err
-		}
-		gitDirectory = strings.TrimSpace(strings.TrimPrefix(string(content), "gitdir:"))
+	gitDirectory, err := s.readGitLink(ctx, s.Tree.Get(manifest.JoinPath(directory, ".git")))
+	return s.findGitFile(directory, cmp.Or(gitDirectory, ".git"), "index"), err
+}
+
+// IsLinkToOutsideRepository reports whether entry is a .git file or symbolic link with an absolute path, whose Git directory the tree lacks.
+func (s Source) IsLinkToOutsideRepository(ctx context.Context, entry manifest.Entry) (bool, error) {
+	directory, name := manifest.SplitPath(entry.Path)
+	if name != ".git" {
+		return false, nil
 	}
+	gitDirectory, err := s.readGitLink(ctx, entry)
 	if !path.IsAbs(gitDirectory) {
-		return s.Tree.Get(path.Join(directory, cmp.Or(gitDirectory, ".git"), "index")), nil
+		return false, err
 	}
-	return s.findLongestSuffix(path.Join(gitDirectory, "index")), nil
+	head := s.findGitFile(directory, gitDirectory, "HEAD")
+	return !head.Exists() || head.Path == "HEAD", nil
+}
+
+// readGitLink returns the Git directory that link, an entry named .git, names, or "".
+func (s Source) readGitLink(ctx context.Context, link manifest.Entry) (string, error) {
+	if link.Kind != manifest.File || link.Size > chunk.MaxSize {
+		return link.Target, nil
+	}
+	content, err := s.ReadFile(ctx, link)
+	return strings.TrimSpace(strings.TrimPrefix(string(content), "gitdir:")), err
+}
+
+// findGitFile returns the file name of gitDirectory, which is absolute or relative to directory, or an Absent entry.
+func (s Source) findGitFile(directory, gitDirectory, name string) manifest.Entry {
+	if !path.IsAbs(gitDirectory) {
+		return s.Tree.Get(path.Join(directory, gitDirectory, name))
+	}
+	return s.findLongestSuffix(path.Join(gitDirectory, name))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"strconv"
+	"strings"
 
 	"github.com/quillfern/snapws/internal/executor/gitindex"
 )
@@ -20,6 +21,15 @@ type treeEntry struct {
 // It reads only the tree objects that differ from the index.
 func (r *Repository) MatchesTree(index gitindex.Entries, treeID []byte, isExempt func(name string) bool) bool {
 	return treeID != nil && r.matchesSubtree("", index, treeID, len(treeID), isExempt)
+}
+
+// HasPath reports whether the tree with treeID has name, which may have slashes.
+func (r *Repository) HasPath(treeID []byte, name string) bool {
+	for part := range strings.SplitSeq(name, "/") {
+		children, _ := r.readTree(treeID)
+		treeID = children[part].objectID
+	}
+	return treeID != nil
 }
 
 // matchesSubtree is MatchesTree below prefix, with which all names of index start. A nil treeID stands for a missing tree.

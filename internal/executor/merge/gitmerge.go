@@ -24,6 +24,7 @@ import (
 //   - Each section of config comes from one side.
 //   - No symbolic ref loses its target, and no ref becomes another's directory.
 //   - This side's commands count as the later ones: its ORIG_HEAD and FETCH_HEAD replace upstream's, and its lines end logs/HEAD.
+//     If only upstream moved HEAD or its branch, its ORIG_HEAD stands, because this side's names a commit from before that.
 //   - A repository whose format is not in the supported list comes from one side.
 //
 // So the result passes `git fsck --full` if both sides do. See journal/git-merging.md.
@@ -165,6 +166,12 @@ func (r *gitRepository) findHeadLogConflicts(ctx context.Context) ([]gitConflict
 // applyCommandRecords gives the result the files in which this side's commands, as the later ones, recorded what they did.
 func (r *gitRepository) applyCommandRecords(ctx context.Context) error {
 	for _, path := range r.own.listChanges(pathrules.GitLastResult, pathrules.GitHeadLog) {
+		if isOutdated, err := r.isOutdatedOriginalHead(ctx, path); err != nil {
+			return err
+		} else if isOutdated {
+			r.yieldToUpstream(r.own.Get(path), r.upstream.Get(path))
+			continue
+		}
 		if r.own.changes[path].part == pathrules.GitLastResult || !r.upstream.hasChanged(path) {
 			r.Entries[path] = r.own.Get(path)
 			continue
@@ -177,6 +184,17 @@ func (r *gitRepository) applyCommandRecords(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// isOutdatedOriginalHead reports whether path is an ORIG_HEAD that both sides wrote, and only upstream moved HEAD or its branch.
+func (r *gitRepository) isOutdatedOriginalHead(ctx context.Context, path string) (bool, error) {
+	if r.getName(path) != "ORIG_HEAD" || !r.upstream.hasChanged(path) {
+		return false, nil
+	}
+	names, err := r.listRefTargets(ctx, r.upstream, "HEAD")
+	return slices.ContainsFunc(append(names, "HEAD"), func(name string) bool {
+		return r.upstream.hasChanged(r.prefix+name) && !r.own.hasChanged(r.prefix+name)
+	}), err
 }
 
 // findObjectDeletion returns a path at which version deleted an object or a pack, or rewrote a pack, or else "".

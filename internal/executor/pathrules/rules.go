@@ -82,6 +82,9 @@ func (r *Rules) IsGitShared(target string) bool {
 	return matched != nil
 }
 
+// HasGitSharedRules reports whether IsGitShared can be true.
+func (r *Rules) HasGitSharedRules() bool { return len(r.gitShared) > 0 }
+
 // MatchesGitShared is IsGitShared for target itself, without the directories above it.
 func (r *Rules) MatchesGitShared(target string) bool {
 	return slices.ContainsFunc(r.gitShared, func(g glob) bool { return g.matches(target) })

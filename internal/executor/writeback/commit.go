@@ -114,7 +114,7 @@ func (c *commit) saveChanges(ctx context.Context) (response *pb.CommitResponse, 
 	if err := c.resolveReplayedChanges(ctx); err != nil {
 		return nil, err
 	}
-	if err := c.checkPrivateConflicts(); err != nil {
+	if err := c.checkGitChanges(ctx); err != nil {
 		return nil, err
 	}
 	if err := c.checkMoves(ctx); err != nil {
@@ -325,7 +325,7 @@ func (c *commit) buildSavedTree() manifest.Tree {
 func (c *commit) newResponse(p *proposal) *pb.CommitResponse {
 	return &pb.CommitResponse{
 		Workspace: c.record.GetWorkspace().GetName(), Generation: c.getNewestGeneration(), GenerationId: c.getNewestGenerationID(),
-		Attempts: c.attemptCount, Skipped: slices.Concat(c.skipped, p.skipped),
+		Attempts: c.attemptCount, Skipped: slices.Concat(c.skipped, p.skipped), Warnings: c.private.Warnings,
 	}
 }
 

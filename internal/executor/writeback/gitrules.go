@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/changeset"
@@ -50,12 +51,7 @@ func (l *CommitState) findSharedChanges(
 	if changes, skipped, err = l.findSavableChanges(ctx, capture); err != nil || !l.rules.HasPrivateCheckout() || l.sentPaths != nil {
 		return changes, skipped, private, err
 	}
-	private, err = changeset.FindPrivateCheckouts(ctx, changeset.CheckoutInput{
-		Rules: l.rules, Outputs: l.outputs, Changes: changes,
-		Saved: l.newSavedSource(), Own: gitindex.Source{Tree: capture.Tree, ReadChunk: capture.ReadChunk},
-		IsIncluded: func(path string) bool { return capture.Included != nil && capture.Included.Contains(path) },
-		FindMoves:  func() (changeset.Moves, error) { return findMoves(ctx, l, capture, l.outputs) },
-	})
+	private, err = changeset.FindPrivateCheckouts(ctx, l.newCheckoutInput(ctx, capture, changes))
 	if apierror.HasCode(err, apierror.NotFound) { // The saved content was collected after the lease expired, so nothing is proved.
 		err = nil
 	}
@@ -66,6 +62,27 @@ func (l *CommitState) findSharedChanges(
 		}
 		return reason != ""
 	}), skipped, private, err
+}
+
+func (l *CommitState) newCheckoutInput(ctx context.Context, capture *snapshot.Capture, changes changeset.List) changeset.CheckoutInput {
+	return changeset.CheckoutInput{
+		Rules: l.rules, Outputs: l.outputs, Changes: changes, Selection: capture.Selection, Included: capture.Included,
+		Saved: l.newSavedSource(), Own: gitindex.Source{Tree: capture.Tree, ReadChunk: capture.ReadChunk},
+		FindMoves: func() (changeset.Moves, error) { return findMoves(ctx, l, capture, l.outputs) },
+	}
+}
+
+// checkGitChanges refuses a commit through which the run's Git commands would damage the workspace's checkout or its shared paths.
+func (c *commit) checkGitChanges(ctx context.Context) error {
+	if err := c.checkPrivateConflicts(); err != nil || c.sentPaths != nil {
+		return err
+	}
+	listReplaced := sync.OnceValue(func() []string { return c.findReplacedDirectories(c.capture, c.changes) })
+	isReplaced := func(directory string) bool { return slices.Contains(listReplaced(), directory) }
+	if err := changeset.CheckGitChanges(ctx, c.newCheckoutInput(ctx, c.capture, c.changes), isReplaced); !apierror.HasCode(err, apierror.NotFound) {
+		return err
+	}
+	return nil // The saved content was collected after the lease expired, so storage refuses the commit.
 }
 
 // findUnsavedChanges is findCommittedChanges for a mount that may be in use. A checkout that changes while it is proved counts as unsaved.

@@ -22,6 +22,8 @@ const readerReasonPrefix = "left by a reader of "
 
 const lockReasonPrefix = "a lock file of "
 
+const reasonOutsideRepository = "it names a Git directory outside the source, which all runs would share: import a clone to keep the history"
+
 // classifier is a pathrules.Classifier that reads headers from a capture. Its results hold only if readErr is nil afterwards.
 type classifier struct {
 	*pathrules.Classifier
@@ -143,7 +145,7 @@ func newSkippedLock(path string, class pathrules.Class) *pb.SkippedPath {
 	return &pb.SkippedPath{Path: []byte(path), Reason: lockReasonPrefix + class.Store}
 }
 
-// RemoveLockFiles returns what an import of capture saves, and the lock files that it leaves out.
+// RemoveLockFiles returns what an import of capture saves, and what it leaves out: lock files, and links to Git directories of the host.
 // Afterwards capture has Git's indexes in their stored form.
 func RemoveLockFiles(ctx context.Context, capture *snapshot.Capture) (_ manifest.Tree, skipped []*pb.SkippedPath, _ error) {
 	rules, err := pathrules.New(nil)
@@ -154,10 +156,16 @@ func RemoveLockFiles(ctx context.Context, capture *snapshot.Capture) (_ manifest
 		return manifest.Tree{}, nil, err
 	}
 	classifier := newClassifier(ctx, rules, capture, capture.Tree)
+	source := gitindex.Source{Tree: capture.Tree, ReadChunk: capture.ReadChunk}
 	var deletions []manifest.Entry
 	for entry := range capture.Tree.All() {
 		if class := classifier.FindRole(entry.Path); class.Role == pathrules.Lock {
 			deletions, skipped = append(deletions, manifest.Entry{Path: entry.Path}), append(skipped, newSkippedLock(entry.Path, class))
+		} else if isOutside, err := source.IsLinkToOutsideRepository(ctx, entry); err != nil {
+			return manifest.Tree{}, nil, err
+		} else if isOutside {
+			deletions = append(deletions, manifest.Entry{Path: entry.Path})
+			skipped = append(skipped, &pb.SkippedPath{Path: []byte(entry.Path), Reason: reasonOutsideRepository})
 		}
 	}
 	return capture.Tree.Apply(deletions), skipped, classifier.readErr

@@ -67,7 +67,9 @@ func (c *commit) checkMoves(ctx context.Context) (err error) {
 		Moves: c.moves, Outputs: c.outputs, Changes: c.changes, ExcludedPaths: c.listExcludedPaths(), Private: c.private,
 		Selection: c.capture.Selection, Overrides: changeset.NewOverrides(c.request),
 	})
-	if err != nil || !c.isPartial() {
+	if isRefusal(err) {
+		return explainedError{apierror.From(err)}
+	} else if err != nil || !c.isPartial() {
 		return err
 	}
 	if err := c.capture.WaitForFlush(ctx); err != nil {

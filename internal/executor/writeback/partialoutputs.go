@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"context"
+	"math"
 
 	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
@@ -50,6 +51,33 @@ func (c *commit) backdateUnsavedBuilds(ctx context.Context, inputs map[string]bo
 		addOutput(w.Entry, w.Role)
 	}
 	return classifier.Err
+}
+
+// advanceSkippedSources handles a private checkout that saves an untracked file, which may be an undeclared output of the run's branch.
+// The workspace's versions of the skipped files then get a later time, as `git switch` would give them.
+func (c *commit) advanceSkippedSources() {
+	if len(c.private.WorkTrees) == 0 {
+		return
+	}
+	floorNanos := int64(math.MinInt64)
+	for change := range c.changes.All() {
+		if changeset.IsSourceRole(c.times.getRole(change.After)) && !c.rules.IsGitShared(change.After.Path) {
+			floorNanos = max(floorNanos, change.After.ModifiedNanos)
+		}
+	}
+	if floorNanos == math.MinInt64 {
+		return
+	}
+	var sources []manifest.Entry
+	for path, reason := range c.private.Reasons {
+		if saved := c.savedTree.Get(path); reason == changeset.ReasonPrivateCheckout && saved.Kind == manifest.File && !changeset.IsInGitDirectory(path) {
+			sources = append(sources, saved)
+		}
+	}
+	for _, entry := range changeset.AdvanceSources(sources, floorNanos, c.capture.Tree) {
+		c.addTimeWrite(entry, changeset.RoleNone)
+		c.times.ranksOutputs = true
+	}
 }
 
 // backdateWrite applies the result of backdateUnsavedBuilds. Without a rank, storage does not advance the time.

@@ -76,7 +76,8 @@ func (r *timeRebase) keepTouches(ctx context.Context) {
 	for _, entry := range r.findTouches(ctx, r.capture) {
 		_, isDecided := r.entries[entry.Path]
 		upstream := r.head.Get(entry.Path)
-		isUnchanged := upstream.Equal(r.savedTree.Get(entry.Path)) || upstream.Equal(r.base.Tree().Get(entry.Path))
+		isUnchanged := upstream.Equal(r.savedTree.Get(entry.Path)) || upstream.Equal(r.base.Tree().Get(entry.Path)) ||
+			r.rebasedBase != nil && upstream.Equal(r.rebasedBase.Tree().Get(entry.Path))
 		if !isDecided && isUnchanged && upstream.HasSameContent(entry) {
 			r.entries[entry.Path] = entry
 		} else {

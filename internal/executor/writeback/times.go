@@ -101,6 +101,7 @@ func (c *commit) planTimes(ctx context.Context) error {
 		c.addLocalTimes()
 		c.times.removedOutputs = c.listRemovedOutputs()
 	}
+	c.advanceSkippedSources()
 	c.rankTimes()
 	c.addDirectoryTimes()
 	slices.SortFunc(c.times.added, func(a, b upload.Write) int { return strings.Compare(a.Entry.Path, b.Entry.Path) })
