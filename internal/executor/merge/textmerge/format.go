@@ -54,6 +54,9 @@ func checkFormat(filePath string, base, ours, theirs, merged []byte) error {
 		if hasMovedColumn(header, getFirstLine(ours)) || hasMovedColumn(header, getFirstLine(theirs)) {
 			return errors.New("one side moved a column of the table, and the other side's rows have the old order")
 		}
+		if hasNewLayout(base, ours) || hasNewLayout(base, theirs) {
+			return errors.New("one side rewrote the rows of the table with other columns, and the other side's rows have the old ones")
+		}
 		name, defect, parse = "CSV", "rows with different numbers of fields", newTableParser(extension == ".tsv")
 		base = nil       // A table has at most one defect, so its counts are not additive.
 		isStrict = false // Readers of tables differ in how they take quotes.
@@ -93,11 +96,35 @@ func getFirstLine(content []byte) string {
 	return string(bytes.TrimSuffix(line, []byte("\r")))
 }
 
-// hasMovedColumn reports whether a name is in both headers, at different indexes. Spreadsheets also separate fields by semicolons.
-func hasMovedColumn(before, after string) bool {
-	splitFields := func(header string) []string {
-		return strings.Split(strings.NewReplacer("\t", ",", ";", ",", `"`, "").Replace(header), ",")
+// splitFields ignores quoting. Spreadsheets also separate fields by semicolons.
+func splitFields(row string) []string {
+	return strings.Split(strings.NewReplacer("\t", ",", ";", ",", `"`, "").Replace(row), ",")
+}
+
+// hasNewLayout reports whether after moves, adds or removes a column in the first row that it changes, and has none of the later rows of before.
+// That row is then a header, also below a title.
+func hasNewLayout(before, after []byte) bool {
+	listRows := func(content []byte) (rows []string) {
+		for line := range strings.Lines(string(trimByteOrderMark(content))) {
+			if row := strings.TrimRight(line, "\r\n"); strings.Trim(row, ",;\t\" ") != "" {
+				rows = append(rows, row)
+			}
+		}
+		return rows
 	}
+	oldRows, newRows := listRows(before), listRows(after)
+	for len(oldRows) > 0 && len(newRows) > 0 && oldRows[0] == newRows[0] {
+		oldRows, newRows = oldRows[1:], newRows[1:]
+	}
+	if len(oldRows) < 2 || len(newRows) == 0 || !hasMovedColumn(oldRows[0], newRows[0]) && len(splitFields(oldRows[0])) == len(splitFields(newRows[0])) {
+		return false
+	}
+	slices.Sort(oldRows)
+	return !slices.ContainsFunc(newRows, func(row string) bool { _, isOld := slices.BinarySearch(oldRows, row); return isOld })
+}
+
+// hasMovedColumn reports whether a name is in both headers, at different indexes.
+func hasMovedColumn(before, after string) bool {
 	oldNames := splitFields(before)
 	for index, name := range splitFields(after) {
 		if slices.Contains(oldNames, name) && (index >= len(oldNames) || oldNames[index] != name) {
