@@ -123,7 +123,7 @@ var rebaseScripts = map[string]string{
 	"MovedFileOutlivesItsDeletedSource": `
 		snapws create $WS; upstream 'seq 3 >notes'; snapws config $WS --exclude '*.bak'
 		snapws mount $WS m --cgroup $CGROUP; mv m/notes m/notes.bak
-		upstream 'rm notes'; snapws rebase m --live --merge text
+		upstream 'rm notes'; snapws rebase m --live --ours notes
 		equals "$(list_changes m)" ""
 		snapws commit m --save notes.bak; equals "$(snapws cat $WS notes.bak | xargs)" "1 2 3"`,
 

@@ -75,7 +75,7 @@ func (m *Merger) resolveLostContent(decision pb.Deletions, moves changeset.Moves
 		for _, path := range paths {
 			isInOwn, isInHead := getContentKey(m.Own.Get(path)) == key, getContentKey(m.Head.Get(path)) == key
 			switch {
-			case isRetained[key], !isInOwn && ownCopies[key] == "", !isInHead && headCopies[key] == "":
+			case isRetained[key], m.Unresolved[path] != "", !isInOwn && ownCopies[key] == "", !isInHead && headCopies[key] == "":
 			case decision != pb.Deletions_DELETIONS_RESTORE:
 				m.Unresolved[path] = fmt.Sprintf("its content is at %q here and at %q upstream, and would be at no path",
 					cmp.Or(ownCopies[key], path), cmp.Or(headCopies[key], path))
