@@ -57,7 +57,14 @@ func (m *Merger) mergeFile(ctx context.Context, c changeset.Change, upstream man
 	case wasFile && slices.Equal(ancestor.Chunks, upstream.Chunks):
 		content = sides.Ours
 	default:
-		if content, err = m.mergeWithoutDuplicates(path, sides, content); err != nil {
+		release, err := m.acquireWorkMemory(ctx, path, sides, content)
+		if err == nil {
+			content, err = m.mergeWithoutDuplicates(path, sides, content)
+			release()
+		} else if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err != nil {
 			m.Unresolved[path] = err.Error()
 			return nil //nolint:nilerr // The error is the reason for a conflict.
 		}

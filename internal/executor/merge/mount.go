@@ -59,6 +59,8 @@ type Mount struct {
 	// Sides has the results of ReadSides by path.
 	Sides     map[string]Sides
 	heldBytes int64
+	// queuedWeight is what WaitForMemory has acquired.
+	queuedWeight int64
 	// looseRefs holds the content of Git's files of one ref. isGitRefresh says of an index or packed-refs whether it has the saved one's entries.
 	looseRefs    map[contentKey]string
 	isGitRefresh map[manifest.Digest]bool
@@ -90,7 +92,11 @@ func (m *Mount) releaseMemory(byteCount int64) {
 }
 
 // Close frees the memory of m and of its Mergers.
-func (m *Mount) Close() { m.releaseMemory(m.heldBytes) }
+func (m *Mount) Close() {
+	m.releaseMemory(m.heldBytes)
+	largeMerges.Release(m.queuedWeight)
+	m.queuedWeight = 0
+}
 
 // ReadSides reads the two contents of change once.
 func (m *Mount) ReadSides(ctx context.Context, change changeset.Change) (sides Sides, err error) {

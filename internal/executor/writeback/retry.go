@@ -123,13 +123,22 @@ func (l *mergeLoop) reserveAndMerge(ctx context.Context) (*pb.CommitResponse, er
 	if err := l.checkChangesAreUncommitted(ctx); err != nil {
 		return nil, err
 	}
+	var contendedFiles []changeset.Change
 	for change := range l.changes.All() {
 		path := change.After.Path
 		isMergeable := change.After.Kind == manifest.File && max(change.Before.Size, change.After.Size) <= merge.MaxFileBytes
 		if l.isContended[path] && isMergeable && !l.optional.MayYield(path) && change.Group == nil {
-			if _, err := l.own.ReadSides(ctx, change); err != nil && !apierror.HasCode(err, apierror.NotFound) {
-				return nil, err
-			}
+			contendedFiles = append(contendedFiles, change)
+		}
+	}
+	if len(l.record.GetReservationId()) == 0 {
+		if err := l.own.WaitForMemory(ctx, contendedFiles); err != nil {
+			return nil, err
+		}
+	}
+	for _, change := range contendedFiles {
+		if _, err := l.own.ReadSides(ctx, change); err != nil && !apierror.HasCode(err, apierror.NotFound) {
+			return nil, err
 		}
 	}
 	if len(l.gitGroups) > 0 && l.mergedGeneration == 0 {

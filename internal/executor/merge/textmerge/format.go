@@ -126,8 +126,9 @@ func hasNewLayout(before, after []byte) bool {
 // hasMovedColumn reports whether a name is in both headers, at different indexes.
 func hasMovedColumn(before, after string) bool {
 	oldNames := splitFields(before)
+	sortedNames := slices.Sorted(slices.Values(oldNames))
 	for index, name := range splitFields(after) {
-		if slices.Contains(oldNames, name) && (index >= len(oldNames) || oldNames[index] != name) {
+		if _, isOld := slices.BinarySearch(sortedNames, name); isOld && (index >= len(oldNames) || oldNames[index] != name) {
 			return true
 		}
 	}

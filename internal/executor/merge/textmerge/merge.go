@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unsafe"
 )
 
 const byteOrderMark = "\ufeff"
@@ -50,8 +51,8 @@ func mergeByteOrderMarks(base, ours, theirs []byte) string {
 
 func mergeLines(base, ours, theirs []byte, union bool) ([]byte, error) {
 	newline := findNewline(base, theirs, ours)
-	if union && !isUnterminated(base) && len(ours) > len(base) && bytes.HasPrefix(ours, base) && hasAllLines(theirs, base) {
-		// An append to a file that only grew. This is the serial step of a contended file, so it skips the diff.
+	if union && isAppendToGrownFile(base, ours, theirs) {
+		// This is the serial step of a contended file, so it skips the diff.
 		if isUnterminated(theirs) {
 			return slices.Concat(theirs, []byte(newline), ours[len(base):]), nil
 		}
@@ -64,7 +65,7 @@ func mergeLines(base, ours, theirs []byte, union bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var merged []byte
+	merged := make([]byte, 0, max(len(ours)+len(theirs)-len(base), 0))
 	position := 0
 	// The side that wrote the last line decides whether it is terminated, else the side that changed that.
 	last := theirs
@@ -86,6 +87,11 @@ func mergeLines(base, ours, theirs []byte, union bool) ([]byte, error) {
 		return trimmed, nil
 	}
 	return merged, nil
+}
+
+// isAppendToGrownFile reports whether ours appends to base, and theirs only adds lines to it.
+func isAppendToGrownFile(base, ours, theirs []byte) bool {
+	return !isUnterminated(base) && len(ours) > len(base) && bytes.HasPrefix(ours, base) && hasAllLines(theirs, base)
 }
 
 // hasAllLines reports whether the lines of base, which must be terminated, are a subsequence of those of side.
@@ -169,9 +175,9 @@ func findTerminator(base, side []byte, newline string) string {
 	return newline
 }
 
-// splitLines keeps the terminators, and adds newline to a last line that has none.
+// splitLines keeps the terminators, and adds newline to a last line that has none. The lines share the memory of text, which must not change.
 func splitLines(text []byte, newline string) []string {
-	lines := slices.Collect(strings.Lines(string(text)))
+	lines := slices.AppendSeq(make([]string, 0, bytes.Count(text, []byte("\n"))+1), strings.Lines(unsafe.String(unsafe.SliceData(text), len(text))))
 	if isUnterminated(text) {
 		lines[len(lines)-1] += newline
 	}
