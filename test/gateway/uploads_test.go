@@ -114,14 +114,20 @@ func TestQuotaBoundsTags(t *testing.T) {
 	c, ctx := startCluster(t), t.Context()
 	remote := c.Gateways[0].NewClient(issueToken(c, allRights...))
 	c.Create("acme/a", "")
+	putAtHead(t, remote, "acme/a", "note", "text")
 	getUsage := func() int64 { return getResult(remote.ListQuotas(ctx, ""))(t)[0].StoredBytes }
 	getResult(c.Executors[0].Client.SetQuota(ctx, "acme/", client.QuotaLimits{StoredBytes: new(int64(1))}))(t)
+	_, err := remote.Tag(ctx, "acme/a", strings.Repeat("x", 255), 1)
+	require.ErrorIs(t, err, client.ErrLimitExceeded)
+
 	usageBefore := getUsage()
+	head := getResult(remote.ListFiles(ctx, "acme/a", "", client.ListOptions{}))(t)
 	expectedfailure.Run(t, "tags-count-in-no-quota", "the usage is unchanged", func() error {
-		_, err := remote.Tag(ctx, "acme/a", strings.Repeat("x", 255), 1)
+		options := client.CommitFilesOptions{BaseGeneration: 2, GenerationID: head.GenerationID, RequestID: strings.Repeat("x", 255)}
+		_, err := remote.CommitFiles(ctx, "acme/a", []client.FileChange{{Path: "note", Content: strings.NewReader("text")}}, options)
 		if errors.Is(err, client.ErrLimitExceeded) || err == nil && getUsage() > usageBefore {
 			return nil
 		}
-		return cmp.Or(err, errors.New("a tag was stored beyond the quota, and the usage is unchanged"))
+		return cmp.Or(err, errors.New("the result of a request ID was stored beyond the quota, and the usage is unchanged"))
 	})
 }

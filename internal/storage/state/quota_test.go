@@ -209,3 +209,27 @@ func TestQuotasAreValidatedAndListed(t *testing.T) {
 	require.Equal(t, []string{"a/b/ 1 2", "b/ 1 3"}, listQuotas(&pb.ListQuotasRequest{After: "a/"}))
 	require.Equal(t, []string{"a/ 1 2", "a/b/ 1 2"}, listQuotas(&pb.ListQuotasRequest{Prefix: "a/"}))
 }
+
+func TestTagsCountSinceVersion5(t *testing.T) {
+	c := statetest.NewAtVersion4(t)
+	workspaceID := c.Create("acme/a")
+	setTag := func(name string, isDeletion bool) *pb.Result {
+		return c.Apply(statetest.NewCommand(&pb.SetTag{Workspace: "acme/a", Name: name, Delete: isDeletion}))
+	}
+	initialBytes := c.GetView().GetMetadataBytes(workspaceID)
+	requireCode(t, "", setTag("earlier", false))
+	require.Equal(t, initialBytes, c.GetView().GetMetadataBytes(workspaceID))
+	c.RaiseFormatVersion()
+	c.Accept(statetest.NewCommand(&pb.SetQuotaRequest{Prefix: "acme/", MaxStoredBytes: new(initialBytes + 1)}))
+
+	long := strings.Repeat("x", 255)
+	requireCode(t, "", setTag(long, false))
+	require.Greater(t, c.GetView().GetMetadataBytes(workspaceID), initialBytes+2*255)
+	require.Equal(t, c.GetView().MeasureMetadataBytes(workspaceID), c.GetView().GetMetadataBytes(workspaceID))
+	requireCode(t, apierror.LimitExceeded, setTag("beyond", false))
+	requireCode(t, "", setTag(long, false))
+	requireCode(t, "", setTag("earlier", true))
+	requireCode(t, "", setTag(long, true))
+	require.Equal(t, initialBytes, c.GetView().GetMetadataBytes(workspaceID))
+	requireCode(t, "", setTag("beyond", false))
+}

@@ -187,20 +187,29 @@ func (t *transaction) setRules(update *pb.SetRules) (*pb.Result, error) {
 }
 
 // setTag adds or deletes a tag. A tag does not move, because that could expose a generation to collection unasked.
+// countedTagBytes is the length of the value of a tag that counts in the metadata_bytes of its generation, as each does that was set since version 5.
+// That of an earlier one has only the generation.
+const countedTagBytes = 9
+
 func (t *transaction) setTag(tag *pb.SetTag) (*pb.Result, error) {
 	workspace, err := t.findWorkspace(tag.Workspace)
 	if err := cmp.Or(err, manifest.ValidateName("tag", tag.Name)); err != nil {
 		return nil, err
 	}
 	key := makeKey(tableTag, workspace.Id, []byte(tag.Name))
-	tagged := decodeNumber(t.get(key))
+	value := t.get(key)
+	tagged, tagBytes := decodeNumber(value), int64(len(key)+len(tag.Name)+countedTagBytes)
 	var record *pb.GenerationRecord
+	var quotaErr error
 	if tag.Delete {
 		if tagged == 0 {
 			return nil, apierror.New(apierror.NotFound, "workspace %q has no tag %q", workspace.Name, tag.Name)
 		}
 		record = t.getGeneration(workspace, tagged)
 		record.Info.Tags = slices.DeleteFunc(record.Info.Tags, func(name string) bool { return name == tag.Name })
+		if len(value) == countedTagBytes {
+			record.MetadataBytes, workspace.MetadataBytes = record.MetadataBytes-tagBytes, workspace.MetadataBytes-tagBytes
+		}
 		t.delete(key)
 		t.noteGarbage(workspace, t.getRetentionStart())
 		t.saveWorkspace(workspace)
@@ -210,12 +219,17 @@ func (t *transaction) setTag(tag *pb.SetTag) (*pb.Result, error) {
 		}
 		if tagged == 0 {
 			record.Info.Tags = append(record.Info.Tags, tag.Name)
-			t.set(key, encodeNumber(record.Info.Generation))
+			if value = encodeNumber(record.Info.Generation); t.isActive(format.StateVersion5) {
+				value, record.MetadataBytes, workspace.MetadataBytes = append(value, 0), record.MetadataBytes+tagBytes, workspace.MetadataBytes+tagBytes
+				t.saveWorkspace(workspace)
+				quotaErr = t.checkQuotas(workspace.Name, growth{byteCount: tagBytes})
+			}
+			t.set(key, value)
 		} else if tagged != record.Info.Generation {
 			return nil, apierror.New(apierror.AlreadyExists, "tag %q of workspace %q names generation %d: delete it first", tag.Name, workspace.Name, tagged)
 		}
 	}
 	t.saveGeneration(workspace, record)
 	return &pb.Result{Workspace: describeWorkspace(workspace), Generation: record.Info},
-		checkLimit("the number of tags on a generation", len(record.Info.Tags), maxTagsPerGeneration)
+		cmp.Or(checkLimit("the number of tags on a generation", len(record.Info.Tags), maxTagsPerGeneration), quotaErr)
 }
