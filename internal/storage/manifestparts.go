@@ -75,7 +75,7 @@ func (c *partCache) getPart(key partKey) (part *cachedPart, isNew bool) {
 	return part, !found
 }
 
-// fillPart packs the entries that scan visits.
+// fillPart packs the entries that scan visits. An absent one ends the page, so that the readers see progress.
 func (c *partCache) fillPart(key partKey, part *cachedPart, scan func(visit func(manifest.Entry)) error) {
 	var packer manifest.Packer
 	last, byteCount := part.first, partOverheadBytes
@@ -86,7 +86,7 @@ func (c *partCache) fillPart(key partKey, part *cachedPart, scan func(visit func
 		close(page.ready)
 	}
 	err := scan(func(entry manifest.Entry) {
-		if packer.Add(entry) {
+		if !entry.Exists() || packer.Add(entry) {
 			appendPage()
 		}
 	})

@@ -69,7 +69,7 @@ func withResponseController(next http.Handler) http.Handler {
 // sendPage fails if the reader does not take page in time.
 func sendPage[Page any](ctx context.Context, slot *streamSlot, stream *connect.ServerStream[Page], page *Page) error {
 	controller := ctx.Value(controllerKey{}).(*http.ResponseController)
-	if err := controller.SetWriteDeadline(time.Now().Add(pageTimeout)); err != nil {
+	if err := cmp.Or(ctx.Err(), controller.SetWriteDeadline(time.Now().Add(pageTimeout))); err != nil {
 		return err
 	}
 	marked := make(chan struct{})

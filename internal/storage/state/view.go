@@ -95,6 +95,9 @@ func (v *View) LookupRequest(request *pb.LookupRequestRequest) (_ *pb.LookupRequ
 	return response, nil
 }
 
+// A page of the log of a path ends after maxLogSteps, and can then be empty. A step is one changed path of a generation.
+const maxLogSteps, stepsPerGeneration = 1 << 20, 256
+
 // ReadLog returns one page of the retained generations, newest first.
 func (v *View) ReadLog(request *pb.ReadLogRequest) (_ *pb.ReadLogResponse, err error) {
 	defer catchFailure(&err)
@@ -105,7 +108,7 @@ func (v *View) ReadLog(request *pb.ReadLogRequest) (_ *pb.ReadLogResponse, err e
 	rows := v.openRows(workspace)
 	defer rows.close()
 	response := &pb.ReadLogResponse{}
-	var page pageBudget
+	page, remainingSteps := pageBudget{}, maxLogSteps
 	limit := int(min(cmp.Or(request.Limit, maxPageLength), maxPageLength))
 	end := encodeNumber(cmp.Or(request.BeforeGeneration, math.MaxUint64))
 	for _, value := range v.scanBackward(makeKey(tableGeneration, workspace.Id), end) {
@@ -113,10 +116,11 @@ func (v *View) ReadLog(request *pb.ReadLogRequest) (_ *pb.ReadLogResponse, err e
 		if record.Info.Generation < workspace.PurgedBefore {
 			break
 		}
-		if len(request.Path) > 0 && !rows.hasChanged(record, string(request.Path)) {
+		hasSteps := remainingSteps > 0
+		if remainingSteps -= stepsPerGeneration; hasSteps && len(request.Path) > 0 && !rows.hasChanged(record, string(request.Path), &remainingSteps) {
 			continue
 		}
-		if !page.add(record.Info, limit) {
+		if !hasSteps || !page.add(record.Info, limit) {
 			response.NextGeneration = record.Info.Generation + 1
 			break
 		}
@@ -125,13 +129,14 @@ func (v *View) ReadLog(request *pb.ReadLogRequest) (_ *pb.ReadLogResponse, err e
 	return response, nil
 }
 
-// hasChanged reports whether the generation changed directory or one of its descendants.
-func (r *rowReader) hasChanged(record *pb.GenerationRecord, directory string) (isChanged bool) {
+// hasChanged reports whether the generation changed directory or one of its descendants. It subtracts the paths that it reads from remainingSteps.
+func (r *rowReader) hasChanged(record *pb.GenerationRecord, directory string, remainingSteps *int) (isChanged bool) {
 	generation := record.Info.Generation
 	if generation == 1 {
 		return r.findVersion(directory, generation).getKind() != manifest.Absent
 	}
 	r.visitChangedPaths(r.workspace, record, func(path []byte) bool {
+		*remainingSteps--
 		isChanged = manifest.IsWithin(string(path), directory) && r.findVersion(string(path), generation).generation == generation
 		return !isChanged
 	})

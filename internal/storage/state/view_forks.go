@@ -24,19 +24,27 @@ func (v *View) planForkDifference(fromWorkspace, toWorkspace *pb.WorkspaceRecord
 		return nil, apierror.New(apierror.NotFound, "workspaces %q and %q share no base", fromWorkspace.Name, toWorkspace.Name)
 	}
 	fromIndex, toIndex := len(fromLayers)-commonCount, len(toLayers)-commonCount
-	paths := map[string]bool{}
-	for _, layer := range slices.Concat(fromLayers[:fromIndex], toLayers[:toIndex]) {
-		v.addLayerPaths(paths, layer.WorkspaceId, 0, layer.Generation)
-	}
-	first, second := fromLayers[fromIndex].Generation, toLayers[toIndex].Generation
-	v.addLayerPaths(paths, toLayers[toIndex].WorkspaceId, min(first, second), max(first, second))
 	return func(yield func(*pb.Entry, row) bool) {
+		paths, reportProgress := map[string]bool{}, func() bool { return yield(nil, row{}) }
+		for _, layer := range slices.Concat(fromLayers[:fromIndex], toLayers[:toIndex]) {
+			if !v.addLayerPaths(paths, layer.WorkspaceId, 0, layer.Generation, reportProgress) {
+				return
+			}
+		}
+		first, second := fromLayers[fromIndex].Generation, toLayers[toIndex].Generation
+		if !v.addLayerPaths(paths, toLayers[toIndex].WorkspaceId, min(first, second), max(first, second), reportProgress) {
+			return
+		}
 		fromRows, toRows := v.openRows(fromWorkspace), v.openRows(toWorkspace)
 		defer fromRows.close()
 		defer toRows.close()
 		for _, path := range slices.Sorted(maps.Keys(paths)) {
 			before, after := fromRows.findVersion(path, from.Info.Generation), toRows.findVersion(path, to.Info.Generation)
-			if !before.hasSameEntry(after) && !yield(after.getEntry(path), before) {
+			var entry *pb.Entry
+			if !before.hasSameEntry(after) {
+				entry = after.getEntry(path)
+			}
+			if !yield(entry, before) {
 				return
 			}
 		}
@@ -44,14 +52,15 @@ func (v *View) planForkDifference(fromWorkspace, toWorkspace *pb.WorkspaceRecord
 }
 
 // addLayerPaths adds the paths for which the workspace has a row of its own after generation older, up to newer. It may add others.
-func (v *View) addLayerPaths(paths map[string]bool, workspaceID []byte, older, newer uint64) {
+// It returns false as soon as reportProgress does, which it calls for each path that it scans.
+func (v *View) addLayerPaths(paths map[string]bool, workspaceID []byte, older, newer uint64, reportProgress func() bool) bool {
 	workspace := &pb.WorkspaceRecord{Id: workspaceID}
 	if older > 0 {
 		if changed, isListed := v.listChangedPaths(workspace, older, newer); isListed {
 			for _, path := range changed {
 				paths[path] = true
 			}
-			return
+			return true
 		}
 	}
 	rows := v.openRows(workspace)
@@ -60,5 +69,9 @@ func (v *View) addLayerPaths(paths map[string]bool, workspaceID []byte, older, n
 		if version, _ := rows.layerReader.advance(path, newer); version.generation > older {
 			paths[path] = true
 		}
+		if !reportProgress() {
+			return false
+		}
 	}
+	return true
 }

@@ -22,6 +22,11 @@ const (
 	maxAttachedLookups = 4096
 	// lookupCost is how many paths a scan reads in the time that it takes to look up one.
 	lookupCost = 4
+	// maxListedChanges bounds the memory of the paths that replace the rest of a scan.
+	maxListedChanges = 1 << 20
+	// A scan sends a page, which may be empty, once it has passed maxSilentPaths without one. The deleted paths of a history can take
+	// longer than a reader waits for progress, and only a failed page ends the scan of a reader that has left.
+	maxSilentPaths = 1 << 15
 )
 
 // A pageBudget counts the elements of one page.
@@ -148,17 +153,26 @@ func (v *View) readManifest(request *pb.ReadManifestRequest, maxChangeCount *int
 		return err
 	}
 	inline := v.newInlineCollector(workspace, request.MaxInlineBytes)
-	page, budget := &pb.ManifestPage{}, pageBudget{}
+	page, budget, silentCount := &pb.ManifestPage{}, pageBudget{}, 0
+	sendPage := func() error {
+		full := page
+		page, budget, silentCount = &pb.ManifestPage{}, pageBudget{}, 0
+		return send(full)
+	}
 	for entry, before := range differences {
-		isTouched := request.IgnoresTimes && hasSameContent(before.GetEntry(), entry)
-		if isTouched && (!request.ListsTouches || entry.Kind == pb.EntryKind_ENTRY_KIND_DIRECTORY) {
+		if silentCount++; silentCount > maxSilentPaths {
+			if err := sendPage(); err != nil {
+				return err
+			}
+		}
+		isTouched := entry != nil && request.IgnoresTimes && hasSameContent(before.GetEntry(), entry)
+		if entry == nil || isTouched && (!request.ListsTouches || entry.Kind == pb.EntryKind_ENTRY_KIND_DIRECTORY) {
 			continue
 		}
 		for !budget.add(entry, maxManifestPageLength) {
-			if err := send(page); err != nil {
+			if err := sendPage(); err != nil {
 				return err
 			}
-			page, budget = &pb.ManifestPage{}, pageBudget{}
 		}
 		page.Entries = append(page.Entries, entry)
 		page.InlineChunks = inline.appendChunks(page.InlineChunks, entry)
@@ -178,6 +192,7 @@ func hasSameContent(a, b *pb.Entry) bool {
 }
 
 // planDifference returns the entries of to that differ from those of from, each with its path's row in from.
+// It yields a nil entry for each other path that it reads.
 func (v *View) planDifference(workspace *pb.WorkspaceRecord, from, to *pb.GenerationRecord, maxChangeCount *int64) (iter.Seq2[*pb.Entry, row], error) {
 	older, newer := from, to
 	if from.GetInfo().GetGeneration() > to.Info.Generation {
@@ -205,29 +220,44 @@ func (v *View) planDifference(workspace *pb.WorkspaceRecord, from, to *pb.Genera
 	return func(yield func(*pb.Entry, row) bool) {
 		rows := v.openRows(workspace)
 		defer rows.close()
-		candidates := slices.Values(paths)
-		if older == nil {
-			candidates = rows.scanPaths(nil)
-		} else if !isListed {
-			candidates = rows.scanUpperPaths(nil, 1) // Both generations inherit the same rows.
-		}
-		for path := range candidates {
-			var before, after row
-			if isListed {
-				after = rows.findVersion(path, newerGeneration)
-			} else {
-				after, _ = rows.advance(path, newerGeneration)
-			}
+		// compare takes the path's row in the newer generation, at which rows is.
+		compare := func(path string, after row) bool {
+			var before row
 			if after.generation <= olderGeneration {
-				continue
-			}
-			if older != nil {
+				return yield(nil, row{})
+			} else if older != nil {
 				before, _ = rows.advance(path, olderGeneration)
 			}
 			if older == to {
 				before, after = after, before
 			}
-			if !before.hasSameEntry(after) && !yield(after.getEntry(path), before) {
+			if before.hasSameEntry(after) {
+				return yield(nil, row{})
+			}
+			return yield(after.getEntry(path), before)
+		}
+		if !isListed {
+			candidates := rows.scanUpperPaths(nil, 1) // Both generations inherit the same rows.
+			if older == nil {
+				candidates = rows.scanPaths(nil)
+			}
+			var scannedCount int64
+			for path := range candidates {
+				// Deleted paths make a scan longer than scanCount. Once it has cost as much as the lists would, those give the rest.
+				if scannedCount++; older != nil && scannedCount == scanCount+lookupCost*changeCount && changeCount <= maxListedChanges {
+					if paths, isListed = v.listChangedPaths(workspace, olderGeneration, newerGeneration); isListed {
+						first, _ := slices.BinarySearch(paths, path)
+						paths = paths[first:]
+						break
+					}
+				}
+				if after, _ := rows.advance(path, newerGeneration); !compare(path, after) {
+					return
+				}
+			}
+		}
+		for index := 0; isListed && index < len(paths); index++ {
+			if !compare(paths[index], rows.findVersion(paths[index], newerGeneration)) {
 				return
 			}
 		}

@@ -27,6 +27,7 @@ func (v *View) findManifestPart(request *pb.ReadManifestPartRequest) (*pb.Worksp
 }
 
 // ScanManifestPart visits the entries of one part in path order. It decodes no row of another part.
+// It visits an absent entry after each maxSilentPaths that it has read.
 func (v *View) ScanManifestPart(request *pb.ReadManifestPartRequest, visit func(manifest.Entry)) (err error) {
 	defer catchFailure(&err)
 	workspace, _, err := v.findManifestPart(request)
@@ -35,7 +36,11 @@ func (v *View) ScanManifestPart(request *pb.ReadManifestPartRequest, visit func(
 	}
 	rows := v.openRows(workspace)
 	defer rows.close()
+	scannedCount := 0
 	for path := range rows.scanPaths(nil) {
+		if scannedCount++; scannedCount%maxSilentPaths == 0 {
+			visit(manifest.Entry{})
+		}
 		if manifest.GetPartIndex(path, request.PartCount) != request.PartIndex {
 			continue
 		}

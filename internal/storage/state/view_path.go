@@ -40,15 +40,25 @@ func (v *View) ReadPath(request *pb.ReadPathRequest, send func(*pb.ReadPathRespo
 	if page.Entry.Kind != pb.EntryKind_ENTRY_KIND_DIRECTORY || request.Scope == pb.PathScope_PATH_SCOPE_ENTRY {
 		return send(page)
 	}
-	var budget pageBudget
+	budget, silentCount := pageBudget{}, 0
+	sendPage := func() error {
+		full := page
+		page, budget, silentCount = &pb.ReadPathResponse{}, pageBudget{}, 0
+		return send(full)
+	}
 	for path := range rows.scanDirectory(path, request.Scope == pb.PathScope_PATH_SCOPE_DESCENDANTS) {
+		if silentCount++; silentCount > maxSilentPaths {
+			if err := sendPage(); err != nil {
+				return err
+			}
+		}
 		version, _ := rows.advance(path, generation)
 		if version.getKind() == manifest.Absent {
 			continue
 		}
 		entry := version.getEntry(path)
-		for entry.Chunks = nil; !budget.add(entry, maxManifestPageLength); page, budget = (&pb.ReadPathResponse{}), (pageBudget{}) {
-			if err := send(page); err != nil {
+		for entry.Chunks = nil; !budget.add(entry, maxManifestPageLength); {
+			if err := sendPage(); err != nil {
 				return err
 			}
 		}
