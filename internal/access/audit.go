@@ -55,13 +55,13 @@ func getCall(ctx context.Context) *call {
 
 func (c *call) hasExpired() bool { return c.token != nil && !time.Now().Before(c.token.expiry) }
 
-// Audit logs one line for each request, except the polls of a progress bar, and describes its span.
+// Audit logs one line for each request, except CheckFields and the polls of a progress bar, and describes its span.
 // getLocalSubject names a caller that has no valid token.
 func Audit(next http.Handler, getLocalSubject func(context.Context) string) http.Handler {
 	return tracing.WrapHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		c := &call{result: malformedResult}
 		ctx := context.WithValue(request.Context(), callKey{}, c)
-		if request.URL.Path != pbconnect.ExecutorServiceGetProgressProcedure {
+		if procedure := request.URL.Path; procedure != pbconnect.ExecutorServiceGetProgressProcedure && procedure != pbconnect.ExecutorServiceCheckFieldsProcedure {
 			defer func() { c.logAudit(ctx, request, getLocalSubject) }()
 		}
 		next.ServeHTTP(writer, request.WithContext(ctx))

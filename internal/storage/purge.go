@@ -55,7 +55,7 @@ func (s *service) ListContentHolders(ctx context.Context, request *pb.ListConten
 		return nil, err
 	}
 	holders, err := queryState(s.replica, func(view *state.View) (state.ContentHolders, error) {
-		return view.ListContentHolders(request.GetWorkspaceId())
+		return view.ListContentHolders(request.GetWorkspaceId(), request.GetClusterEpoch())
 	})
 	if err != nil {
 		return nil, err

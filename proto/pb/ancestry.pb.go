@@ -127,7 +127,9 @@ type Parent struct {
 	// 1 if it is unknown. The largest value stands for no generation.
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// A mount of the parent may have uploaded the child's content to the parent.
-	HasUploads    bool `protobuf:"varint,3,opt,name=has_uploads,json=hasUploads,proto3" json:"has_uploads,omitempty"`
+	HasUploads bool `protobuf:"varint,3,opt,name=has_uploads,json=hasUploads,proto3" json:"has_uploads,omitempty"`
+	// Since version 5, and only for a fork. The cluster epoch of the parent's cell in which generation had its number.
+	ClusterEpoch  []byte `protobuf:"bytes,4,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +185,13 @@ func (x *Parent) GetHasUploads() bool {
 	return false
 }
 
+func (x *Parent) GetClusterEpoch() []byte {
+	if x != nil {
+		return x.ClusterEpoch
+	}
+	return nil
+}
+
 // The base of the mount that a CreateWorkspace saves. It is empty for an import.
 type CreationSource struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -191,7 +200,9 @@ type CreationSource struct {
 	Name        string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	RootId      []byte                 `protobuf:"bytes,4,opt,name=root_id,json=rootId,proto3" json:"root_id,omitempty"`
 	// Set if the workspace is in another cell: its own record, and those of its ancestors.
-	Ancestors     []*Ancestor `protobuf:"bytes,5,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Ancestors []*Ancestor `protobuf:"bytes,5,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// Since version 5. As in Parent.
+	ClusterEpoch  []byte `protobuf:"bytes,6,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +268,13 @@ func (x *CreationSource) GetRootId() []byte {
 func (x *CreationSource) GetAncestors() []*Ancestor {
 	if x != nil {
 		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *CreationSource) GetClusterEpoch() []byte {
+	if x != nil {
+		return x.ClusterEpoch
 	}
 	return nil
 }
@@ -637,14 +655,15 @@ const file_ancestry_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x17\n" +
 	"\aroot_id\x18\x05 \x01(\fR\x06rootId\x12#\n" +
 	"\ris_unrecorded\x18\x06 \x01(\bR\fisUnrecorded\x12%\n" +
-	"\x0edeclared_index\x18\a \x01(\x04R\rdeclaredIndex\"l\n" +
+	"\x0edeclared_index\x18\a \x01(\x04R\rdeclaredIndex\"\x91\x01\n" +
 	"\x06Parent\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vhas_uploads\x18\x03 \x01(\bR\n" +
-	"hasUploads\"\xb3\x01\n" +
+	"hasUploads\x12#\n" +
+	"\rcluster_epoch\x18\x04 \x01(\fR\fclusterEpoch\"\xd8\x01\n" +
 	"\x0eCreationSource\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x1e\n" +
 	"\n" +
@@ -652,7 +671,8 @@ const file_ancestry_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x17\n" +
 	"\aroot_id\x18\x04 \x01(\fR\x06rootId\x121\n" +
-	"\tancestors\x18\x05 \x03(\v2\x13.snapws.v1.AncestorR\tancestors\"`\n" +
+	"\tancestors\x18\x05 \x03(\v2\x13.snapws.v1.AncestorR\tancestors\x12#\n" +
+	"\rcluster_epoch\x18\x06 \x01(\fR\fclusterEpoch\"`\n" +
 	"\bAncestor\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x121\n" +
 	"\x06record\x18\x02 \x01(\v2\x19.snapws.v1.AncestryRecordR\x06record\"J\n" +

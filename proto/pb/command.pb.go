@@ -1907,8 +1907,10 @@ type StageDelta struct {
 	ParentGeneration uint64 `protobuf:"varint,7,opt,name=parent_generation,json=parentGeneration,proto3" json:"parent_generation,omitempty"`
 	// If the generation has another, as after a restore of the cluster, the answer is not_found.
 	ParentKeyedDigest []byte `protobuf:"bytes,8,opt,name=parent_keyed_digest,json=parentKeyedDigest,proto3" json:"parent_keyed_digest,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Since version 5. Only in batch 0 of a new workspace without a parent. As in CreateWorkspace, so that a purge finds the stage.
+	Source        *CreationSource `protobuf:"bytes,9,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageDelta) Reset() {
@@ -1993,6 +1995,13 @@ func (x *StageDelta) GetParentGeneration() uint64 {
 func (x *StageDelta) GetParentKeyedDigest() []byte {
 	if x != nil {
 		return x.ParentKeyedDigest
+	}
+	return nil
+}
+
+func (x *StageDelta) GetSource() *CreationSource {
+	if x != nil {
+		return x.Source
 	}
 	return nil
 }
@@ -3573,7 +3582,7 @@ const file_command_proto_rawDesc = "" +
 	"\x12replaces_directory\x18\x04 \x01(\bR\x11replacesDirectory\x12!\n" +
 	"\fcovers_links\x18\x1e \x01(\bR\vcoversLinks\x12\x1d\n" +
 	"\n" +
-	"is_listing\x18\x1f \x01(\bR\tisListing\"\xa8\x02\n" +
+	"is_listing\x18\x1f \x01(\bR\tisListing\"\xdb\x02\n" +
 	"\n" +
 	"StageDelta\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\fR\astageId\x12\x1f\n" +
@@ -3584,7 +3593,8 @@ const file_command_proto_rawDesc = "" +
 	"\x05delta\x18\x05 \x01(\v2\x10.snapws.v1.DeltaR\x05delta\x12\x1b\n" +
 	"\tparent_id\x18\x06 \x01(\fR\bparentId\x12+\n" +
 	"\x11parent_generation\x18\a \x01(\x04R\x10parentGeneration\x12.\n" +
-	"\x13parent_keyed_digest\x18\b \x01(\fR\x11parentKeyedDigest\"'\n" +
+	"\x13parent_keyed_digest\x18\b \x01(\fR\x11parentKeyedDigest\x121\n" +
+	"\x06source\x18\t \x01(\v2\x19.snapws.v1.CreationSourceR\x06source\"'\n" +
 	"\n" +
 	"AbortStage\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\fR\astageId\"m\n" +
@@ -3799,8 +3809,8 @@ var file_command_proto_goTypes = []any{
 	(*Entry)(nil),                      // 56: snapws.v1.Entry
 	(*InlineChunk)(nil),                // 57: snapws.v1.InlineChunk
 	(*Pack)(nil),                       // 58: snapws.v1.Pack
-	(*PathRules)(nil),                  // 59: snapws.v1.PathRules
-	(*CreationSource)(nil),             // 60: snapws.v1.CreationSource
+	(*CreationSource)(nil),             // 59: snapws.v1.CreationSource
+	(*PathRules)(nil),                  // 60: snapws.v1.PathRules
 	(*RuleKinds)(nil),                  // 61: snapws.v1.RuleKinds
 	(*MemberSettings)(nil),             // 62: snapws.v1.MemberSettings
 	(*CompactionDebt)(nil),             // 63: snapws.v1.CompactionDebt
@@ -3862,25 +3872,26 @@ var file_command_proto_depIdxs = []int32{
 	57, // 53: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
 	58, // 54: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
 	13, // 55: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
-	13, // 56: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
-	17, // 57: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
-	14, // 58: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
-	19, // 59: snapws.v1.Commit.fork_merge:type_name -> snapws.v1.ForkMerge
-	17, // 60: snapws.v1.CreateCheckpoint.payload:type_name -> snapws.v1.Payload
-	17, // 61: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
-	59, // 62: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
-	60, // 63: snapws.v1.CreateWorkspace.source:type_name -> snapws.v1.CreationSource
-	59, // 64: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
-	61, // 65: snapws.v1.SetRules.kept_kinds:type_name -> snapws.v1.RuleKinds
-	62, // 66: snapws.v1.Tick.member_settings:type_name -> snapws.v1.MemberSettings
-	58, // 67: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
-	58, // 68: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
-	63, // 69: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	59, // 56: snapws.v1.StageDelta.source:type_name -> snapws.v1.CreationSource
+	13, // 57: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
+	17, // 58: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
+	14, // 59: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
+	19, // 60: snapws.v1.Commit.fork_merge:type_name -> snapws.v1.ForkMerge
+	17, // 61: snapws.v1.CreateCheckpoint.payload:type_name -> snapws.v1.Payload
+	17, // 62: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
+	60, // 63: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
+	59, // 64: snapws.v1.CreateWorkspace.source:type_name -> snapws.v1.CreationSource
+	60, // 65: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
+	61, // 66: snapws.v1.SetRules.kept_kinds:type_name -> snapws.v1.RuleKinds
+	62, // 67: snapws.v1.Tick.member_settings:type_name -> snapws.v1.MemberSettings
+	58, // 68: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
+	58, // 69: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
+	63, // 70: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

@@ -332,8 +332,12 @@ type RemotePurge struct {
 	BeforeGeneration uint64 `protobuf:"varint,3,opt,name=before_generation,json=beforeGeneration,proto3" json:"before_generation,omitempty"`
 	// The ancestors in other cells to which a mount may have uploaded the content.
 	UploadSourceIds [][]byte `protobuf:"bytes,4,rep,name=upload_source_ids,json=uploadSourceIds,proto3" json:"upload_source_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The cluster epoch of the subject's cell.
+	ClusterEpoch []byte `protobuf:"bytes,5,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
+	// All of its ancestors in other cells.
+	AncestorIds   [][]byte `protobuf:"bytes,6,rep,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemotePurge) Reset() {
@@ -394,9 +398,25 @@ func (x *RemotePurge) GetUploadSourceIds() [][]byte {
 	return nil
 }
 
+func (x *RemotePurge) GetClusterEpoch() []byte {
+	if x != nil {
+		return x.ClusterEpoch
+	}
+	return nil
+}
+
+func (x *RemotePurge) GetAncestorIds() [][]byte {
+	if x != nil {
+		return x.AncestorIds
+	}
+	return nil
+}
+
 type ListContentHoldersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WorkspaceId   []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// As in RemotePurge, if another cell stores the workspace.
+	ClusterEpoch  []byte `protobuf:"bytes,2,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +458,13 @@ func (x *ListContentHoldersRequest) GetWorkspaceId() []byte {
 	return nil
 }
 
+func (x *ListContentHoldersRequest) GetClusterEpoch() []byte {
+	if x != nil {
+		return x.ClusterEpoch
+	}
+	return nil
+}
+
 // Makes generations unreadable, and starts their erasure. A repeat starts that again.
 type PurgeWorkspace struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -453,6 +480,8 @@ type PurgeWorkspace struct {
 	HoldersDigest []byte `protobuf:"bytes,6,opt,name=holders_digest,json=holdersDigest,proto3" json:"holders_digest,omitempty"`
 	// Since version 4. Set if another cell stores the workspace. This one then only erases what its descendants no longer retain.
 	RemoteSubject *Ancestor `protobuf:"bytes,7,opt,name=remote_subject,json=remoteSubject,proto3" json:"remote_subject,omitempty"`
+	// Since version 5. As in PurgeRecord.
+	CoversAll     bool `protobuf:"varint,8,opt,name=covers_all,json=coversAll,proto3" json:"covers_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +563,13 @@ func (x *PurgeWorkspace) GetRemoteSubject() *Ancestor {
 		return x.RemoteSubject
 	}
 	return nil
+}
+
+func (x *PurgeWorkspace) GetCoversAll() bool {
+	if x != nil {
+		return x.CoversAll
+	}
+	return false
 }
 
 // A workspace that copied chunks or references to packs from the purged one, which included those of its history.
@@ -1729,14 +1765,17 @@ const file_purge_proto_rawDesc = "" +
 	"\toperation\x18\x01 \x01(\v2\x19.snapws.v1.PurgeWorkspaceR\toperation\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12)\n" +
 	"\x10generation_count\x18\x03 \x01(\x03R\x0fgenerationCount\x129\n" +
-	"\fremote_purge\x18\x04 \x01(\v2\x16.snapws.v1.RemotePurgeR\vremotePurge\"\xa9\x01\n" +
+	"\fremote_purge\x18\x04 \x01(\v2\x16.snapws.v1.RemotePurgeR\vremotePurge\"\xf1\x01\n" +
 	"\vRemotePurge\x12-\n" +
 	"\asubject\x18\x01 \x01(\v2\x13.snapws.v1.AncestorR\asubject\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
 	"\x11before_generation\x18\x03 \x01(\x04R\x10beforeGeneration\x12*\n" +
-	"\x11upload_source_ids\x18\x04 \x03(\fR\x0fuploadSourceIds\">\n" +
+	"\x11upload_source_ids\x18\x04 \x03(\fR\x0fuploadSourceIds\x12#\n" +
+	"\rcluster_epoch\x18\x05 \x01(\fR\fclusterEpoch\x12!\n" +
+	"\fancestor_ids\x18\x06 \x03(\fR\vancestorIds\"c\n" +
 	"\x19ListContentHoldersRequest\x12!\n" +
-	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\"\xae\x02\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12#\n" +
+	"\rcluster_epoch\x18\x02 \x01(\fR\fclusterEpoch\"\xcd\x02\n" +
 	"\x0ePurgeWorkspace\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12+\n" +
 	"\x11before_generation\x18\x02 \x01(\x04R\x10beforeGeneration\x120\n" +
@@ -1744,7 +1783,9 @@ const file_purge_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12#\n" +
 	"\rplanned_index\x18\x05 \x01(\x04R\fplannedIndex\x12%\n" +
 	"\x0eholders_digest\x18\x06 \x01(\fR\rholdersDigest\x12:\n" +
-	"\x0eremote_subject\x18\a \x01(\v2\x13.snapws.v1.AncestorR\rremoteSubject\"i\n" +
+	"\x0eremote_subject\x18\a \x01(\v2\x13.snapws.v1.AncestorR\rremoteSubject\x12\x1d\n" +
+	"\n" +
+	"covers_all\x18\b \x01(\bR\tcoversAll\"i\n" +
 	"\rWorkspaceCopy\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x125\n" +
 	"\x17is_of_purged_generation\x18\x02 \x01(\bR\x14isOfPurgedGeneration\"Q\n" +

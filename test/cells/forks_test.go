@@ -197,3 +197,35 @@ func TestForkOfAMissingWorkspaceAssignsNoNamespace(t *testing.T) {
 	require.True(t, replayed.Replayed)
 	require.Equal(t, created.GenerationID, replayed.GenerationID)
 }
+
+func TestPurgeErasesARefusedForkInAnotherCell(t *testing.T) {
+	f, secret := startCells(t, testcluster.Config{CellCount: 2, ExecutorCount: 1}), rand.Text()+rand.Text()
+	f.Create("zero/source", "")
+	f.commitFile(f.Executors[0], "zero/source", secret)
+	f.Create("one/only", "")
+	f.runJSON(0, nil, "quota", "set", "one/", "--workspaces", "1")
+	f.runJSON(1, nil, "fork", "zero/source", "one/copy")
+	f.waitForPurge("zero/source")
+	require.Empty(t, f.findFiles(secret))
+}
+
+func TestPurgeOfAForkErasesItsExpiredSourceInAnotherCell(t *testing.T) {
+	testcluster.RequireIntegration(t)
+	f, secret := startCells(t, testcluster.Config{CellCount: 2, ExecutorCount: 1, StorageFlags: []string{"--retention=0s"}}), rand.Text()+rand.Text()
+	f.Create("zero/source", "")
+	f.commitFile(f.Executors[0], "zero/source", secret)
+	f.runJSON(0, nil, "unmount", f.Mount(f.Executors[0], "zero/source", client.MountOptions{Complete: true}).Path)
+	f.runJSON(0, nil, "fork", "zero/source", "one/moved")
+	f.runJSON(0, nil, "delete", "zero/source")
+	f.runJSON(0, nil, "gc")
+	f.waitForPurge("one/moved")
+	require.Empty(t, f.findFiles(secret))
+}
+
+func (f *fixture) waitForPurge(workspace string) {
+	testcluster.WaitUntil(f.t, "nothing remains", func() bool {
+		result, err := f.api.DeleteAndPurge(f.t.Context(), workspace)
+		require.NoError(f.t, err)
+		return len(result.Remaining) == 0
+	})
+}

@@ -15,7 +15,10 @@ type ownerKey struct{}
 // EncodeOwner returns the value of OwnerHeader for the ID of a workspace, or for the name of one that is being imported.
 func EncodeOwner(workspace []byte) string { return strconv.FormatUint(xxhash.Sum64(workspace), 16) }
 
-// WithOwner makes PutShard send OwnerHeader.
+// WithOwner makes PutShard send OwnerHeader, unless workspace is empty.
 func WithOwner(ctx context.Context, workspace []byte) context.Context {
+	if len(workspace) == 0 {
+		return ctx
+	}
 	return context.WithValue(ctx, ownerKey{}, EncodeOwner(workspace))
 }

@@ -115,7 +115,9 @@ func (u *Uploader) stageBatch(ctx context.Context, payload *pb.Payload, batch *p
 // newStageCommand completes batch, and counts it in payload.
 func (u *Uploader) newStageCommand(payload *pb.Payload, batch *pb.StageDelta) *pb.Command {
 	batch.StageId, batch.BatchIndex, batch.MountId, batch.WorkspaceId = payload.GetStageId(), payload.GetBatchCount(), u.mountID, u.WorkspaceID.Bytes()
-	payload.BatchCount++
+	if payload.BatchCount++; batch.BatchIndex == 0 {
+		batch.Source = u.Source
+	}
 	return &pb.Command{Operation: &pb.Command_StageDelta{StageDelta: batch}}
 }
 

@@ -38,6 +38,8 @@ type Uploader struct {
 	Sharing       *Sharing
 	// Parent is the mount whose base a new workspace starts from, or nil.
 	Parent *pb.LocalMount
+	// Source is the origin of a new workspace without a Parent, or nil.
+	Source *pb.CreationSource
 	// IsCheckpoint says that the new workspace is never mounted, and that a run may wait for it.
 	IsCheckpoint bool
 

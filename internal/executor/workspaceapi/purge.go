@@ -34,7 +34,7 @@ func (s *Service) submitWhenUnpinned(ctx context.Context, command *pb.Command) (
 	}
 }
 
-// Purge drops the generations in their own cell, and then repeats the purge in each cell that has a descendant of the workspace.
+// Purge drops the generations in their own cell, and then repeats the purge in every other cell.
 func (r *Router) Purge(ctx context.Context, request *pb.PurgeRequest) (*pb.PurgeResponse, error) {
 	if err := manifest.ValidateName("workspace", request.GetWorkspace()); err != nil {
 		return nil, err
@@ -65,12 +65,13 @@ func (r *Router) Purge(ctx context.Context, request *pb.PurgeRequest) (*pb.Purge
 	responses, err := cellclient.CallCurrent(ctx, r.cells, "", true, func(ctx context.Context, cell *cellclient.Cell) (*pb.PurgeResponse, error) {
 		if s := r.GetService(cell.Index); s != home {
 			if cellPlan, err := cellclient.Read(ctx, cell, storageAPI.PlanRemotePurge, plan.GetRemotePurge()); len(cellPlan.GetWorkspaceId()) == 0 {
-				return nil, err
+				return nil, err // Release 6d97976 plans nothing in a cell without a descendant.
 			} else if err := s.submitPurge(ctx, cellPlan); err != nil {
 				return nil, err
 			}
 		}
-		return cellclient.Read(ctx, cell, storageAPI.ListContentHolders, &pb.ListContentHoldersRequest{WorkspaceId: plan.GetWorkspaceId()})
+		listing := &pb.ListContentHoldersRequest{WorkspaceId: plan.GetWorkspaceId(), ClusterEpoch: plan.GetRemotePurge().GetClusterEpoch()}
+		return cellclient.Read(ctx, cell, storageAPI.ListContentHolders, listing)
 	})
 	if err != nil && plan.GetOperation() != nil {
 		return nil, apierror.New(apierror.OutcomeUnknown, "the generations are purged, and a repeat lists who may still hold their content: %s", err)

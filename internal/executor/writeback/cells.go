@@ -66,6 +66,7 @@ func (w *Writer) CopyFork(
 		Rules: source.GetRules(), IsFork: true, ForkTtlNs: fork.GetTtlNs(),
 		Source: &pb.CreationSource{WorkspaceId: source.GetId(), Generation: generation, Name: source.GetName(), RootId: source.GetRootId()},
 	}
+	create.Source.ClusterEpoch = pinned.Result.GetClusterEpoch()
 	if err := w.getOwner(source.GetId()).addAncestors(ctx, create.Source); err != nil {
 		return nil, err
 	}

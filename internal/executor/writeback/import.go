@@ -196,7 +196,9 @@ func (w *Writer) publishTree(
 	writes := convertAll(tree.All(), func(entry manifest.Entry) upload.Write { return upload.Write{Entry: entry} })
 	_, err := retryExpired(func() (isPending bool, err error) {
 		u := w.uploads.NewUploader(w.NewWorkspaceID(), nil)
-		u.Owner = []byte(create.GetName())
+		if u.Owner = []byte(create.GetName()); len(create.GetSource().GetWorkspaceId()) > 0 {
+			u.Owner, u.Source = nil, create.GetSource() // A purge of the source or of the name must cancel the uploads.
+		}
 		w.RecordCachedName(&pb.WorkspaceInfo{Name: create.GetName(), Id: u.WorkspaceID.Bytes()})
 		u.Sharing, sharing = sharing, nil
 		create.WorkspaceId, u.ExpectedBytes = u.WorkspaceID.Bytes(), tree.TotalBytes()

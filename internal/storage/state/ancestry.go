@@ -59,8 +59,42 @@ func (t *transaction) recordFork(fork *pb.WorkspaceRecord, progress *pb.ForkProg
 	if len(fork.Bases)+len(fork.CopiedLayers) == 0 {
 		t.recordParents(fork)
 	} else {
-		t.recordParents(fork, &pb.Parent{WorkspaceId: progress.SourceId, Generation: progress.Generation})
+		t.recordParents(fork, &pb.Parent{WorkspaceId: progress.SourceId, Generation: progress.Generation, ClusterEpoch: t.selectEpoch(t.global.ClusterEpoch)})
 	}
+}
+
+// selectEpoch returns the value of pb.Parent.ClusterEpoch.
+func (t *transaction) selectEpoch(epoch []byte) []byte {
+	if t.isActive(format.StateVersion5) {
+		return epoch
+	}
+	return nil
+}
+
+// recordMergeUploads precedes a merge of fork, which uploads its content to its source whether or not it succeeds. Since version 5.
+func (t *transaction) recordMergeUploads(fork *pb.WorkspaceRecord) {
+	record, sourceID := t.getAncestry(fork.Id), fork.ForkSource.WorkspaceId
+	if record == nil || !t.isActive(format.StateVersion5) {
+		return
+	}
+	index := slices.IndexFunc(record.Parents, func(parent *pb.Parent) bool { return bytes.Equal(parent.WorkspaceId, sourceID) })
+	if index < 0 {
+		index, record.Parents = len(record.Parents), append(record.Parents, &pb.Parent{WorkspaceId: sourceID, Generation: allGenerations})
+	}
+	record.Parents[index].HasUploads = true
+	t.saveAncestry(fork.Id, record)
+}
+
+// recordStageSource gives a new workspace its ancestry before its first batch is stored. Since version 5.
+func (t *transaction) recordStageSource(workspace *pb.WorkspaceRecord, source *pb.CreationSource) error {
+	if len(source.GetWorkspaceId()) == 0 || !t.isActive(format.StateVersion5) {
+		return nil
+	}
+	err := t.validateCreationSource(source)
+	if err == nil {
+		t.recordCreation(workspace, source, true, nil)
+	}
+	return err
 }
 
 func (t *transaction) validateCreationSource(source *pb.CreationSource) error {
@@ -68,6 +102,9 @@ func (t *transaction) validateCreationSource(source *pb.CreationSource) error {
 		return nil
 	}
 	err := cmp.Or(validateID("source.workspace_id", source.WorkspaceId), manifest.ValidateName("workspace", source.Name), validateAncestors(source.Ancestors...))
+	if t.isActive(format.StateVersion5) {
+		err = cmp.Or(err, checkLimit("the length of source.cluster_epoch", len(source.ClusterEpoch), maxTextBytes))
+	}
 	if len(source.RootId) > 0 {
 		err = cmp.Or(err, validateID("source.root_id", source.RootId))
 	}
@@ -87,7 +124,9 @@ func (t *transaction) recordCreation(workspace *pb.WorkspaceRecord, source *pb.C
 		t.recordParents(workspace)
 	case t.isRemote(source.WorkspaceId):
 		t.saveAncestors(source.Ancestors...)
-		t.recordParents(workspace, &pb.Parent{WorkspaceId: source.WorkspaceId, Generation: source.Generation, HasUploads: !isFork})
+		t.recordParents(workspace, &pb.Parent{
+			WorkspaceId: source.WorkspaceId, Generation: source.Generation, HasUploads: !isFork, ClusterEpoch: t.selectEpoch(source.ClusterEpoch),
+		})
 	default:
 		parent := &pb.Parent{WorkspaceId: source.WorkspaceId, Generation: source.Generation, HasUploads: true}
 		if t.global.FenceIndex > 0 {

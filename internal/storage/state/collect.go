@@ -85,7 +85,7 @@ func (t *transaction) touchCollectionQueue(workspace *pb.WorkspaceRecord) {
 	}
 }
 
-// isRoot reports whether the generation is a base, the head, tagged, pinned or a fork's mark. A hidden workspace keeps only the first kind.
+// isRoot reports whether the generation is a base, the head, tagged, pinned, or a fork's source or mark. A hidden workspace keeps only the first kind.
 func (s *store) isRoot(workspace *pb.WorkspaceRecord, record *pb.GenerationRecord) bool {
 	generation := record.Info.Generation
 	if isBase := workspace.BasePinCount > 0 && s.get(makeBasePinKey(workspace, generation)) != nil; isBase || workspace.Status == statusHidden {
@@ -93,7 +93,7 @@ func (s *store) isRoot(workspace *pb.WorkspaceRecord, record *pb.GenerationRecor
 	}
 	// A purge may drop what a mount committed before its rebase.
 	return generation == workspace.Head || len(record.Info.Tags) > 0 || s.get(makePinKey(workspace, generation)) != nil ||
-		generation >= workspace.PurgedBefore && (generation == workspace.ForkSource.GetMergedGeneration() ||
+		generation >= workspace.PurgedBefore && (generation == workspace.ForkSource.GetMergedGeneration() || s.isForkSource(workspace, generation) ||
 			s.isMountPinned(workspace, record.MountId) || s.isMountPinned(workspace, record.OriginId))
 }
 

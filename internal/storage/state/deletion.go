@@ -102,6 +102,7 @@ func (t *transaction) expireDeletedWorkspace(workspaceID []byte) {
 
 // discardWorkspace makes a deleted workspace unrecoverable, and saves it.
 func (t *transaction) discardWorkspace(workspace *pb.WorkspaceRecord) {
+	t.releaseForkSource(workspace)
 	if workspace.BasePinCount > 0 {
 		t.hideWorkspace(workspace)
 	} else {

@@ -14,6 +14,7 @@ import (
 // A fork that ForkWorkspace has made since version 4 can be merged into its source, any number of times.
 //
 //   - Its mark is the generation that it last merged. The mark is a root of collection, unless it was purged.
+//   - Since version 5 so is its source's generation, from the fork's publication until it can no longer be undeleted.
 //   - A merge names the mark that it started from, and moves it in the entry that publishes the commit. So no change is merged twice.
 //   - The mount of a merge inherits the commits of the earlier ones, as if one mount had made them all (inherited.go).
 
@@ -23,6 +24,61 @@ func (t *transaction) recordForkSource(fork, source *pb.WorkspaceRecord, generat
 		fork.ForkSource = &pb.ForkSource{WorkspaceId: source.Id, Workspace: source.Name, Generation: generation}
 		info.Source, info.SourceGeneration = source.Name, generation
 	}
+	t.pinForkSource(fork)
+}
+
+func makeSourcePinKey(fork *pb.WorkspaceRecord) []byte {
+	return makeKey(tableSourcePin, fork.ForkSource.WorkspaceId, encodeNumber(fork.ForkSource.Generation), fork.Id)
+}
+
+// pinForkSource reports whether fork has a source in this cell, whose generation it then pins.
+func (t *transaction) pinForkSource(fork *pb.WorkspaceRecord) bool {
+	hasSource := t.isActive(format.StateVersion5) && fork.ForkSource != nil && t.getWorkspace(fork.ForkSource.WorkspaceId) != nil
+	if hasSource {
+		t.set(makeSourcePinKey(fork), nil)
+	}
+	return hasSource
+}
+
+// releaseForkSource reads and saves the record of the source, so the caller must not hold it.
+func (t *transaction) releaseForkSource(fork *pb.WorkspaceRecord) {
+	if fork.ForkSource == nil || !t.isActive(format.StateVersion5) {
+		return
+	}
+	t.delete(makeSourcePinKey(fork))
+	// The release of a base pin notes its own garbage.
+	isBase := len(fork.Bases) > 0 && bytes.Equal(fork.Bases[0].WorkspaceId, fork.ForkSource.WorkspaceId)
+	if source, err := t.findWorkspaceByID(fork.ForkSource.WorkspaceId); err == nil && !isBase && fork.ForkSource.Generation < source.Head {
+		t.noteGarbage(source, t.getRetentionStart())
+		t.saveWorkspace(source)
+	}
+}
+
+func (s *store) isForkSource(workspace *pb.WorkspaceRecord, generation uint64) bool {
+	for range s.scan(makeKey(tableSourcePin, workspace.Id, encodeNumber(generation)), nil) {
+		return true
+	}
+	return false
+}
+
+// migrateForks does one bounded step (I4) for the forks that predate version 5, and reports whether more is left. Any of them may have been merged.
+func (t *transaction) migrateForks() (hasMore bool) {
+	if !t.global.IsMigratingForks {
+		return false
+	}
+	cursorKey, budget := makeKey(tableCursor, []byte{byte(tableSourcePin)}), workBudget(tickBudget)
+	for workspaceID, value := range t.scan(makeKey(tableWorkspace), t.get(cursorKey)) {
+		if !budget.spend(1) {
+			t.set(cursorKey, bytes.Clone(workspaceID))
+			return true
+		}
+		if fork := decodeRecord[pb.WorkspaceRecord](value); (fork.Status == statusLive || fork.Status == statusDeleted) && t.pinForkSource(fork) {
+			t.recordMergeUploads(fork)
+		}
+	}
+	t.delete(cursorKey)
+	t.global.IsMigratingForks = false
+	return false
 }
 
 // recordTrackedGlobs adds the globs of a commit to those of fork, which the caller saves. Beyond their bounds, one that matches everything replaces them.
@@ -52,6 +108,9 @@ func (t *transaction) listForkMerges(workspace *pb.WorkspaceRecord, forkID []byt
 		return nil, nil
 	}
 	fork, err := t.findMergedFork(workspace.Id, forkID)
+	if err == nil {
+		t.recordMergeUploads(fork)
+	}
 	return fork.GetForkMerges(), err
 }
 

@@ -39,3 +39,29 @@ func TestMarkOfAForkMovesWithItsMergeAndIsRetained(t *testing.T) {
 	require.Len(t, log.GetGenerations(), 2)
 	require.Equal(t, uint64(2), log.GetGenerations()[1].GetGeneration())
 }
+
+func TestSourceGenerationOfAForkIsRetained(t *testing.T) {
+	for _, isFromVersion4 := range []bool{false, true} {
+		c := statetest.NewAtVersion4(t)
+		if !isFromVersion4 {
+			c.RaiseFormatVersion()
+		}
+		c.Configure(time.Minute, time.Hour)
+		c.Create("template", "a=1")
+		c.Fork("template", 0, "project") // It has no rows, so its fork inherits only from template.
+		c.Fork("project", 0, "experiment")
+		c.RaiseFormatVersion()
+		c.Commit("project", statetest.NewDelta("b=1"))
+		countGenerations := func() int {
+			c.Advance(10 * time.Minute)
+			_, err := gc.New(1, c, c, c).Collect(t.Context(), "")
+			require.NoError(t, err)
+			log, err := c.GetView().ReadLog(&pb.ReadLogRequest{Workspace: "project"})
+			require.NoError(t, err)
+			return len(log.GetGenerations())
+		}
+		require.Equal(t, 2, countGenerations())
+		deleteWorkspace(c, "experiment")
+		require.Equal(t, 1, countGenerations())
+	}
+}

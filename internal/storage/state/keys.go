@@ -59,6 +59,7 @@ const (
 	tableInlineChunk   table = 'i' // hash -> the log index that wrote it, encoded chunk
 	tablePackReference table = 'p' // pack -> the log index that wrote it
 
+	tableSourcePin      table = 'f' // generation, fork that can be merged into it -> nothing
 	tableCheckpoint     table = 'k' // checkpoint -> the generation that it pins
 	tableInheritedMount table = 'h' // mount -> the number of checkpoints and open mounts that inherit its commits or have it as an origin
 	tableChangeSet      table = 's' // change set, generation that committed a part of it -> nothing; getCounterID, generation after a checkpoint -> count

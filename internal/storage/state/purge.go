@@ -103,7 +103,7 @@ func (t *transaction) purgeGenerations(r request, purge *pb.PurgeWorkspace) (*pb
 		record := t.getPurge(workspace.Id)
 		record.RequestedIndex, record.HoldersDigest = t.global.Index, purge.HoldersDigest
 		record.FirstIndex = cmp.Or(record.FirstIndex, t.global.Index)
-		record.CoversAll = record.CoversAll || isRootUnknown
+		record.CoversAll = record.CoversAll || isRootUnknown || purge.CoversAll && t.isActive(format.StateVersion5)
 		t.savePurge(record, 0)
 	}
 	return &pb.Result{}, nil

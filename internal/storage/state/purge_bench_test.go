@@ -26,7 +26,7 @@ func BenchmarkRepeatedPurge(b *testing.B) {
 			for b.Loop() {
 				_, err := c.GetView().PlanPurge(request)
 				require.NoError(b, err)
-				holders, err := c.GetView().ListContentHolders(plan.WorkspaceId)
+				holders, err := c.GetView().ListContentHolders(plan.WorkspaceId, nil)
 				require.NoError(b, err)
 				require.Len(b, holders.Forks, forkCount)
 			}

@@ -274,7 +274,7 @@ func (m *purgeModel) repeatPurge(workspace *modelWorkspace, before uint64) *stat
 	if m.hasDeclared && !bytes.Equal(plan.WorkspaceId, workspace.id) {
 		m.declareTrueOrigins() // The earlier declaration could not name this source.
 	}
-	holders, err := m.GetView().ListContentHolders(plan.WorkspaceId)
+	holders, err := m.GetView().ListContentHolders(plan.WorkspaceId, nil)
 	require.NoError(m.t, err)
 	if len(slices.Concat(holders.Forks, holders.UnknownOrigins, holders.Executors, holders.Checkpoints)) > 0 ||
 		holders.HasUnknownExecutors || holders.HasLostHistory || holders.StorageIndex > m.GetIndex() {

@@ -38,7 +38,7 @@ func finishPurge(t *testing.T, c *statetest.Cluster, workspace string, before ui
 		plan, result := applyPurge(t, c, workspace, before)
 		requireCode(t, "", result)
 		if roundCount > 0 && plan.Operation == nil {
-			holders, err := c.GetView().ListContentHolders(plan.WorkspaceId)
+			holders, err := c.GetView().ListContentHolders(plan.WorkspaceId, nil)
 			require.NoError(t, err)
 			return holders
 		}

@@ -3,17 +3,20 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 // A fork into another cell brings the AncestryRecords of all of its ancestors, which that cell keeps like those of its erased workspaces.
-// A purge is then repeated in each cell that has a descendant, under the same ID, and finds its holders there by the usual rules.
+// A purge is then repeated in every cell, under the same ID, and finds its holders there by the usual rules.
+// A cell without a descendant erases too, because a fork that it refused is in its log and has no record.
 // The log indexes in a record are those of the cell that its ID names. Since version 4.
 
 // maxCopiedAncestors bounds the work of one such fork (I4).
@@ -71,7 +74,7 @@ func (t *transaction) saveAncestors(ancestors ...*pb.Ancestor) {
 	}
 }
 
-// PlanRemotePurge is PlanPurge for a purge that another cell has applied. The plan has no workspace_id unless this cell may have the content.
+// PlanRemotePurge is PlanPurge for a purge that another cell has applied.
 func (v *View) PlanRemotePurge(purge *pb.RemotePurge) (_ *pb.PurgePlan, err error) {
 	defer catchFailure(&err)
 	graph, err := v.readAncestryGraph()
@@ -83,16 +86,17 @@ func (v *View) PlanRemotePurge(purge *pb.RemotePurge) (_ *pb.PurgePlan, err erro
 		graph.setRecord(workspaceID, purge.Subject.Record)
 	}
 	record := v.getPurge(workspaceID)
-	scope := newPurgeScope(graph, workspaceID, purge.Name, purge.BeforeGeneration, record)
+	before := max(purge.BeforeGeneration, record.GetBeforeGeneration()) // The subject's cell may have lost an earlier purge.
+	scope := newPurgeScope(graph, v.newPurgeSubject(workspaceID, purge.Name, before, purge.ClusterEpoch), record)
 	for _, sourceID := range purge.UploadSourceIds {
 		scope.uploadSources[graph.getOrAdd(sourceID)] = true
 	}
-	mayHaveLostFork := global.FenceIndex > 0 && (global.ExecutorsConfirmedIndex <= global.FenceIndex || v.getLostHistoryPurge(global) == nil)
-	if record == nil && len(scope.descendants) == 1 && len(scope.unknownOrigins)+len(scope.listCopies()) == 0 && !mayHaveLostFork {
-		return &pb.PurgePlan{}, nil
-	}
+	scope.hasExpiredAncestor = global.FormatVersion >= format.StateVersion5 && slices.ContainsFunc(purge.AncestorIds, func(ancestorID []byte) bool {
+		ancestor := v.getWorkspace(ancestorID)
+		return !v.isRemote(ancestorID) && (ancestor == nil || ancestor.Status == statusPurging)
+	})
 	plan := &pb.PurgePlan{WorkspaceId: workspaceID}
-	if plan.Operation = v.planPurgeOperation(scope, purge.Name, purge.BeforeGeneration, record); plan.Operation != nil {
+	if plan.Operation = v.planPurgeOperation(scope, purge.Name, before, record); plan.Operation != nil {
 		plan.Operation.RemoteSubject = purge.Subject
 	}
 	return plan, nil

@@ -230,6 +230,8 @@ func (t *transaction) findOrOpenStage(r request, batch *pb.StageDelta) (stage *p
 	t.addHolding(r.Session, stage.Id)
 	if len(batch.ParentId) > 0 {
 		err = t.setStageParent(workspace, stage, batch)
+	} else if len(batch.MountId) == 0 {
+		err = t.recordStageSource(workspace, batch.Source)
 	}
 	return stage, workspace, err
 }

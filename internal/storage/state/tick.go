@@ -63,6 +63,7 @@ func (t *transaction) applyTick(r request, tick *pb.Tick) *pb.Result {
 	t.revokeRemovedMembers()
 	result := &pb.Result{InProgress: t.expireSessions()}
 	result.InProgress = t.migrateAncestry() || result.InProgress
+	result.InProgress = t.migrateForks() || result.InProgress
 	fire := func(kind timerKind, duration int64, handle func(subject, value []byte, budget *workBudget)) {
 		t.flush() // The scan must see the timers that earlier handlers started.
 		result.InProgress = t.fireTimers(kind, duration, handle) || result.InProgress

@@ -41,6 +41,7 @@ func (t *transaction) raiseFormatVersion(raise *pb.RaiseFormatVersion) (*pb.Resu
 	}
 	abortOnError(checkSupported(raise.Version))
 	activatesVersion4 := !t.isActive(format.StateVersion4) && raise.Version >= format.StateVersion4
+	activatesVersion5 := !t.isActive(format.StateVersion5) && raise.Version >= format.StateVersion5
 	t.global.FormatVersion = raise.Version
 	if len(t.global.DigestKey) == 0 {
 		t.global.DigestKey, t.global.DigestKeyIndex = raise.DigestKey, t.global.Index
@@ -49,6 +50,10 @@ func (t *transaction) raiseFormatVersion(raise *pb.RaiseFormatVersion) (*pb.Resu
 		t.global.ClusterEpoch = format.GetClusterEpoch(t.global.ClusterEpoch, t.global.FenceIndex)
 		t.createCellRecord()
 		t.startAncestryMigration()
+	}
+	if activatesVersion5 {
+		t.global.IsMigratingForks = true
+		t.migrateForks()
 	}
 	return &pb.Result{}, nil
 }

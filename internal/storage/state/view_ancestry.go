@@ -24,6 +24,8 @@ type relative struct {
 	children  []*relative
 	// isRemote is set for the record of another cell's workspace.
 	isRemote bool
+	// hasRecord is false for a parent whose record this cell lacks.
+	hasRecord bool
 }
 
 func (r *relative) getName() string {
@@ -41,6 +43,8 @@ func (v *View) readAncestryGraph() (ancestryGraph, error) {
 	}
 	if v.getGlobal().IsMigratingAncestry {
 		return nil, apierror.New(apierror.Busy, "storage is still recording the ancestry of the workspaces that predate format version 4")
+	} else if v.getGlobal().IsMigratingForks {
+		return nil, apierror.New(apierror.Busy, "storage is still recording the merges of the forks that predate format version 5")
 	}
 	graph, cell := ancestryGraph{}, int(v.getCellRecord().GetIndex())
 	for workspaceID, value := range v.scan(makeKey(tableAncestry), nil) {
@@ -57,7 +61,7 @@ func (v *View) readAncestryGraph() (ancestryGraph, error) {
 
 func (g ancestryGraph) setRecord(workspaceID []byte, record *pb.AncestryRecord) {
 	child := g.getOrAdd(workspaceID)
-	child.AncestryRecord = record
+	child.AncestryRecord, child.hasRecord = record, true
 	for _, reference := range child.Parents {
 		parent := g.getOrAdd(reference.WorkspaceId)
 		parent.children = append(parent.children, child)

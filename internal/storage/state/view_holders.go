@@ -24,7 +24,8 @@ type ContentHolders struct {
 }
 
 // ListContentHolders covers the purge of a workspace, and those that it has started in its bases and copies.
-func (v *View) ListContentHolders(workspaceID []byte) (holders ContentHolders, err error) {
+// remoteEpoch is pb.RemotePurge.ClusterEpoch.
+func (v *View) ListContentHolders(workspaceID, remoteEpoch []byte) (holders ContentHolders, err error) {
 	defer catchFailure(&err)
 	graph, err := v.readAncestryGraph()
 	if err != nil {
@@ -34,7 +35,7 @@ func (v *View) ListContentHolders(workspaceID []byte) (holders ContentHolders, e
 	if main == nil {
 		return holders, apierror.New(apierror.NotFound, "no purge of the workspace with ID %.16x is recorded", workspaceID)
 	}
-	scope := newPurgeScope(graph, workspaceID, main.Name, main.BeforeGeneration, main)
+	scope := newPurgeScope(graph, v.newPurgeSubject(workspaceID, main.Name, main.BeforeGeneration, remoteEpoch), main)
 	holders = v.listHoldingWorkspaces(scope, main)
 	holders.IsUnknownName = bytes.Equal(workspaceID, hashName(main.Name))
 	finishIndexes := v.listFinishIndexes(scope, main)

@@ -25,27 +25,73 @@ type purgeScope struct {
 	uploadSources relativeSet
 	// hasUnknownSource says that uploadSources may be incomplete.
 	hasUnknownSource bool
+	// hasExpiredAncestor says that this cell has removed a workspace from which another cell's subject descends. No purge need have erased that.
+	hasExpiredAncestor bool
+}
+
+// A purgeSubject is what a purge names.
+type purgeSubject struct {
+	id     []byte
+	name   string
+	before uint64
+	// epoch is the cluster epoch of its cell. A record can outlive a loss there only in another cell, or in a copy from one.
+	epoch    []byte
+	isRemote bool
+}
+
+// newPurgeSubject uses remoteEpoch only for a workspace of another cell.
+func (v *View) newPurgeSubject(workspaceID []byte, name string, before uint64, remoteEpoch []byte) purgeSubject {
+	if v.isRemote(workspaceID) {
+		return purgeSubject{id: workspaceID, name: name, before: before, epoch: remoteEpoch, isRemote: true}
+	}
+	return purgeSubject{id: workspaceID, name: name, before: before, epoch: v.getGlobal().ClusterEpoch}
+}
+
+// mayBeLost reports whether the subject's cell may have lost node, whose name a later workspace can then have.
+func (s purgeSubject) mayBeLost(node *relative) bool {
+	if id.GetCell(node.id) != id.GetCell(s.id) {
+		return true // A namespace changes its cell only after a loss.
+	}
+	return node.workspace == nil && len(s.epoch) > 0 && !slices.ContainsFunc(node.children, func(child *relative) bool {
+		return slices.ContainsFunc(child.Parents, func(parent *pb.Parent) bool {
+			return bytes.Equal(parent.WorkspaceId, node.id) && bytes.Equal(parent.ClusterEpoch, s.epoch)
+		})
+	})
+}
+
+// getGeneration returns the generation of the subject from which child descends, or 1 if a loss may have given that number to another commit.
+func (s purgeSubject) getGeneration(child *relative, parent *pb.Parent) uint64 {
+	hasSurvived := child.workspace != nil && id.GetCell(child.id) == id.GetCell(s.id)
+	if hasSurvived || bytes.Equal(parent.ClusterEpoch, s.epoch) || parent.Generation == allGenerations {
+		return parent.Generation
+	}
+	return 1
 }
 
 // newPurgeScope takes the record of the purge, or nil before its first log entry.
-func newPurgeScope(graph ancestryGraph, workspaceID []byte, name string, before uint64, record *pb.PurgeRecord) *purgeScope {
-	scope := &purgeScope{graph: graph, purged: graph.getOrAdd(workspaceID), uploadSources: relativeSet{}}
-	isUnknownName := bytes.Equal(workspaceID, hashName(name))
-	isPurged := func(node *relative) bool {
+func newPurgeScope(graph ancestryGraph, subject purgeSubject, record *pb.PurgeRecord) *purgeScope {
+	scope := &purgeScope{graph: graph, purged: graph.getOrAdd(subject.id), uploadSources: relativeSet{}}
+	before, isUnknownName := subject.before, bytes.Equal(subject.id, hashName(subject.name))
+	isPurged := relativeSet{scope.purged: true}
+	for _, node := range graph {
 		// A cell can keep the record of another cell's workspace for longer than that one knows the name.
-		return node == scope.purged || before == allGenerations && node.Name == name && (node.IsUnrecorded || isUnknownName && node.isRemote)
+		if before == allGenerations && node.Name == subject.name && (node.IsUnrecorded || isUnknownName && node.isRemote || subject.mayBeLost(node)) {
+			isPurged[node] = true
+		}
 	}
-	scope.descendants = findDescendants(graph.selectNodes(isPurged)...)
+	scope.descendants = findDescendants(slices.Collect(maps.Keys(isPurged))...)
 	scope.holders = findDescendants(graph.selectNodes(func(node *relative) bool {
 		return slices.ContainsFunc(node.Parents, func(parent *pb.Parent) bool {
-			return parent.Generation < before && isPurged(graph[string(parent.WorkspaceId)])
+			return isPurged[graph[string(parent.WorkspaceId)]] && subject.getGeneration(node, parent) < before
 		})
 	})...)
 	delete(scope.holders, scope.purged)
 	ancestors, unknownBeforeIndexes := graph.findAncestors(scope.purged), map[int]uint64{} // By cell.
 	for ancestor := range ancestors {
-		cell := id.GetCell(ancestor.id)
-		unknownBeforeIndexes[cell] = max(unknownBeforeIndexes[cell], ancestor.UnknownBeforeIndex)
+		// Only the subject's cell keeps the records of all its ancestors.
+		if cell := id.GetCell(ancestor.id); ancestor.hasRecord || !subject.isRemote {
+			unknownBeforeIndexes[cell] = max(unknownBeforeIndexes[cell], ancestor.UnknownBeforeIndex)
+		}
 		for _, parent := range ancestor.Parents {
 			if parent.HasUploads {
 				scope.uploadSources[graph[string(parent.WorkspaceId)]] = true
@@ -139,15 +185,21 @@ func (v *View) PlanPurge(request *pb.PurgeRequest) (_ *pb.PurgePlan, err error) 
 		plan.GenerationCount++
 	}
 	before = max(before, workspace.PurgedBefore)
-	scope := newPurgeScope(graph, workspace.Id, name, before, record)
+	epoch := v.getGlobal().ClusterEpoch
+	scope := newPurgeScope(graph, v.newPurgeSubject(workspace.Id, name, before, epoch), record)
 	plan.Operation = v.planPurgeOperation(scope, name, before, record)
-	plan.RemotePurge = &pb.RemotePurge{Subject: &pb.Ancestor{WorkspaceId: workspace.Id, Record: v.getAncestry(workspace.Id)}, Name: name, BeforeGeneration: before}
+	plan.RemotePurge = &pb.RemotePurge{
+		Subject: &pb.Ancestor{WorkspaceId: workspace.Id, Record: v.getAncestry(workspace.Id)}, Name: name, BeforeGeneration: before, ClusterEpoch: epoch,
+	}
 	if ancestry := plan.RemotePurge.Subject.Record; ancestry != nil {
 		ancestry.Name = name
 	}
-	for source := range scope.uploadSources {
-		if source.isRemote {
-			plan.RemotePurge.UploadSourceIds = append(plan.RemotePurge.UploadSourceIds, source.id)
+	for ancestor := range graph.findAncestors(scope.purged) {
+		if ancestor.isRemote {
+			plan.RemotePurge.AncestorIds = append(plan.RemotePurge.AncestorIds, ancestor.id)
+		}
+		if ancestor.isRemote && scope.uploadSources[ancestor] {
+			plan.RemotePurge.UploadSourceIds = append(plan.RemotePurge.UploadSourceIds, ancestor.id)
 		}
 	}
 	return plan, nil
@@ -155,12 +207,12 @@ func (v *View) PlanPurge(request *pb.PurgeRequest) (_ *pb.PurgePlan, err error) 
 
 // planPurgeOperation returns nil if record, which may be nil, covers the purge.
 func (v *View) planPurgeOperation(scope *purgeScope, name string, before uint64, record *pb.PurgeRecord) *pb.PurgeWorkspace {
-	if before <= record.GetBeforeGeneration() && scope.isCoveredBy(record, v.getGlobal()) {
+	if before <= record.GetBeforeGeneration() && scope.isCoveredBy(record, v.getGlobal()) && (record.CoversAll || !scope.hasExpiredAncestor) {
 		return nil
 	}
 	return &pb.PurgeWorkspace{
 		WorkspaceId: scope.purged.id, Name: name, BeforeGeneration: before, PlannedIndex: v.getGlobal().Index,
-		HoldersDigest: scope.computeDigest(), Copies: v.planCopies(scope, record),
+		HoldersDigest: scope.computeDigest(), Copies: v.planCopies(scope, record), CoversAll: scope.hasExpiredAncestor,
 	}
 }
 
