@@ -64,6 +64,11 @@ func (s *service) executeCommit(ctx context.Context, m *mountEntry, request *pb.
 	if request.GetToFork() != "" {
 		return m.commitState.CommitToFork(ctx, request, flushIfPossible(capture))
 	}
+	if len(request.GetPaths()) > 0 && (m.record.GetTrackedReads() != nil || len(request.GetRequireUnchanged()) > 0) {
+		if err := s.recordLinks(ctx, m); err != nil {
+			return nil, err
+		}
+	}
 	response, err := m.commitState.Commit(ctx, request, startFlushOfCapture(s.refuseAfterReadFailure(m, capture)))
 	if err == nil && !response.GetChanged() {
 		err = m.confirmUnchanged(ctx)
@@ -150,7 +155,7 @@ func (s *service) Rebase(ctx context.Context, request *pb.RebaseRequest) (*pb.Re
 	if err := s.passFence(m, commitfsm.FenceRequest{AcceptsTornFiles: request.GetAcceptTornFiles()}); err != nil {
 		return nil, err
 	}
-	return s.rebaseWithReads(m, func() (*pb.RebaseResponse, error) { return s.rebaseMount(ctx, request, m) })
+	return s.rebaseWithReads(ctx, m, func() (*pb.RebaseResponse, error) { return s.rebaseMount(ctx, request, m) })
 }
 
 func (s *service) rebaseMount(ctx context.Context, request *pb.RebaseRequest, m *mountEntry) (_ *pb.RebaseResponse, err error) {

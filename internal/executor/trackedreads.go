@@ -128,12 +128,37 @@ func (i *instance) collectReads() *pb.TrackedReads {
 		return nil
 	}
 	taken := t.record.Take()
-	filter, err := changeset.NewReadFilter(stored.GetGlobs(), i.commitState.GetSavedTree())
+	opened := slices.Concat(taken.Opened, changeset.ListBytecodeSources(taken.Opened), i.commitState.TakeMovedKeys())
+	var filters []changeset.ReadFilter
+	t.lastCurrentKeys = nil
+	for _, tree := range i.commitState.ListLinkTrees() {
+		filter, err := changeset.NewReadFilter(stored.GetGlobs(), tree)
+		filters, t.isAll = append(filters, filter), t.isAll || err != nil
+		t.addReads(filter, opened, taken)
+	}
+	for _, key := range t.lastCurrentKeys {
+		delete(t.isStale, key)
+	}
+	tracked := &pb.TrackedReads{Globs: stored.GetGlobs(), StaleKeys: encodeKeys(t.isStale), HasUnknownStaleKeys: stored.GetHasUnknownStaleKeys()}
+	if t.isAll = t.isAll || !taken.IsExact || len(t.isRead) > maxReadKeyCount; t.isAll {
+		clear(t.isRead)
+		for _, filter := range filters {
+			for _, key := range filter.ListIndirectKeys() {
+				t.isRead[key] = true
+			}
+		}
+	}
+	tracked.Keys, tracked.IsAll = encodeKeys(t.isRead), t.isAll
+	return tracked
+}
+
+// addReads adds the keys that filter tracks, of opened and of the outdated and current reads of taken.
+func (t *readTracking) addReads(filter changeset.ReadFilter, opened []string, taken reads.Reads) {
 	selectKeys := func(keys []string) []string {
-		keys = slices.DeleteFunc(keys, func(key string) bool { return !filter.IsTracked(key) })
+		keys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !filter.IsTracked(key) })
 		return append(keys, filter.ListLinks(keys)...)
 	}
-	for _, key := range append(selectKeys(append(taken.Opened, i.commitState.TakeMovedKeys()...)), filter.ListOutwardLinks()...) {
+	for _, key := range append(selectKeys(opened), filter.ListOutwardLinks()...) {
 		t.isRead[key] = true
 	}
 	for _, key := range taken.Outdated {
@@ -141,19 +166,17 @@ func (i *instance) collectReads() *pb.TrackedReads {
 			t.isStale[key] = true
 		}
 	}
-	t.lastCurrentKeys = selectKeys(taken.Current)
-	for _, key := range t.lastCurrentKeys {
-		delete(t.isStale, key)
+	t.lastCurrentKeys = append(t.lastCurrentKeys, selectKeys(taken.Current)...)
+}
+
+// recordLinks precedes a use of the reads or preconditions of an acquired mount that has no capture of all its paths.
+func (s *service) recordLinks(ctx context.Context, m *mountEntry) error {
+	capture, err := s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: true})(ctx)
+	if err == nil {
+		m.commitState.RecordLinks(capture)
+		capture.Close()
 	}
-	tracked := &pb.TrackedReads{Globs: stored.GetGlobs(), StaleKeys: encodeKeys(t.isStale), HasUnknownStaleKeys: stored.GetHasUnknownStaleKeys()}
-	if t.isAll = t.isAll || !taken.IsExact || err != nil || len(t.isRead) > maxReadKeyCount; t.isAll {
-		clear(t.isRead)
-		for _, key := range filter.ListIndirectKeys() {
-			t.isRead[key] = true
-		}
-	}
-	tracked.Keys, tracked.IsAll = encodeKeys(t.isRead), t.isAll
-	return tracked
+	return err
 }
 
 // describe returns MountInfo.read_tracking.
@@ -181,9 +204,12 @@ func (s *service) storeStaleReads(i *instance, hasUnknownKeys bool) error {
 }
 
 // rebaseWithReads calls rebase, and marks the reads that it has changed as stale. A crash in between leaves them unknown.
-func (s *service) rebaseWithReads(m *mountEntry, rebase func() (*pb.RebaseResponse, error)) (*pb.RebaseResponse, error) {
+func (s *service) rebaseWithReads(ctx context.Context, m *mountEntry, rebase func() (*pb.RebaseResponse, error)) (*pb.RebaseResponse, error) {
 	if m.record.GetTrackedReads() == nil {
 		return rebase()
+	}
+	if err := s.recordLinks(ctx, m); err != nil {
+		return nil, err
 	}
 	hadUnknownKeys, before := m.collectReads().GetHasUnknownStaleKeys(), m.commitState.GetSavedTree()
 	if err := s.storeStaleReads(m.instance, true); err != nil {

@@ -3,6 +3,7 @@ package changeset
 import (
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -37,23 +38,20 @@ type pathResolver struct {
 	endsAtAbsent bool
 }
 
-// ResolveRequiredPaths returns the scopes of paths in saved. Each covers the symbolic links on its way, and what they lead to.
-// A name with a metacharacter starts a glob. If saved or captured has that name, it does so only with * or ?, and needs no match.
+// ResolveRequiredPaths returns the scopes of paths in saved, and in captured if that has other links. Each covers the symbolic links on its way,
+// and what they lead to. A name with a metacharacter starts a glob. If saved or captured has that name, it does so only with * or ?, and needs no match.
 func ResolveRequiredPaths(saved, captured manifest.Tree, paths [][]byte) ([]Scope, error) {
 	r := &pathResolver{tree: saved, isFollowed: map[string]bool{}, isCovered: map[string]bool{}}
-	for _, path := range paths {
-		r.argument = string(path)
-		r.isCaptured = captured.Get(r.argument).Exists()
-		names := strings.Split(r.argument, "/")
-		problem, err := r.resolvePath("", names, len(names))
-		if problem != "" {
-			return nil, apierror.New(apierror.InvalidArgument, "the precondition %q %s", r.argument, problem)
-		} else if err != nil {
+	if err := r.resolveArguments(captured, paths, true); err != nil {
+		return nil, err
+	}
+	if len(paths) > 0 && hasChangedLink(saved, captured) {
+		isCovered := r.isCovered
+		r.tree, r.isFollowed, r.isCovered = captured, map[string]bool{}, map[string]bool{}
+		if err := r.resolveArguments(captured, paths, false); err != nil {
 			return nil, err
 		}
-		if err := r.resolvePendingLinks(); err != nil {
-			return nil, err
-		}
+		maps.Copy(r.isCovered, isCovered)
 	}
 	for _, path := range sortKeys(r.isCovered) {
 		if err := r.countSteps(countAncestorSteps(path)); err != nil {
@@ -64,6 +62,34 @@ func ResolveRequiredPaths(saved, captured manifest.Tree, paths [][]byte) ([]Scop
 		}
 	}
 	return r.scopes, nil
+}
+
+// resolveArguments covers paths. Unless rejectsProblems, it ignores one that leads nowhere.
+func (r *pathResolver) resolveArguments(captured manifest.Tree, paths [][]byte, rejectsProblems bool) error {
+	for _, path := range paths {
+		r.argument = string(path)
+		r.isCaptured = captured.Get(r.argument).Exists()
+		names := strings.Split(r.argument, "/")
+		problem, err := r.resolvePath("", names, len(names))
+		if problem != "" && rejectsProblems {
+			return apierror.New(apierror.InvalidArgument, "the precondition %q %s", r.argument, problem)
+		} else if err != nil {
+			return err
+		}
+		if err := r.resolvePendingLinks(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func hasChangedLink(saved, captured manifest.Tree) bool {
+	for before, after := range manifest.Diff(saved, captured) {
+		if after.Kind == manifest.Symlink && !before.HasSameContent(after) {
+			return true
+		}
+	}
+	return false
 }
 
 const problemNoMatch = "is a glob that matches nothing"

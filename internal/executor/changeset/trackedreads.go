@@ -126,3 +126,15 @@ func (t TrackedReads) listReadChildren() map[string][]string {
 	}
 	return children
 }
+
+// ListBytecodeSources returns the modules whose cached bytecode is among paths. Python opens only that, after a stat of the module.
+func ListBytecodeSources(paths []string) (sources []string) {
+	for _, path := range paths {
+		cache, name := manifest.SplitPath(path)
+		if directory, cacheName := manifest.SplitPath(cache); cacheName == "__pycache__" && strings.HasSuffix(name, ".pyc") {
+			module, _, _ := strings.Cut(name, ".")
+			sources = append(sources, manifest.JoinPath(directory, module+".py"))
+		}
+	}
+	return sources
+}

@@ -94,7 +94,7 @@ func (s *Service) listCheckpointFiles(ctx context.Context, request *pb.ListFiles
 	} else if request.GetRecursive() {
 		entries = tree.Descendants(listed.Path)
 	}
-	response := &pb.ListFilesResponse{Generation: uint64(c.pin.Request.Generation), WorkspaceId: c.pin.Request.WorkspaceID.Bytes()}
+	response := &pb.ListFilesResponse{Generation: c.GetBaseGeneration(), WorkspaceId: c.pin.Request.WorkspaceID.Bytes()}
 	for entry := range entries {
 		if len(response.Entries) == listedPageLength {
 			if err := stream.Send(response); err != nil {
@@ -122,7 +122,7 @@ func (s *Service) readCheckpointFile(ctx context.Context, request *pb.ReadFileRe
 	if err != nil {
 		return err
 	}
-	file := fileRange{workspaceID: c.pin.Request.WorkspaceID, generation: uint64(c.pin.Request.Generation), read: c.ReadChunks}
+	file := fileRange{workspaceID: c.pin.Request.WorkspaceID, generation: c.GetBaseGeneration(), read: c.ReadChunks}
 	if file.storedRange, err = selectRange(entry.ToProto(), request); err != nil {
 		return err
 	}
@@ -144,38 +144,38 @@ func (s *Service) exportCheckpoint(
 	return sendArchive(ctx, request, exportSource{tree, c.ReadChunks, c.pin.Result.GetGeneration().GetTimeNs()}, windows, stream)
 }
 
-// openComparedCheckpoint also returns the checkpoint's changes.
-func (s *Service) openComparedCheckpoint(ctx context.Context, request *pb.DiffRequest) (*pinnedCheckpoint, [][2]manifest.Entry, error) {
-	c, err := s.openCheckpoint(ctx, request.GetWorkspace(), request.GetCheckpoint(), cmp.Or(request.GetFromGeneration(), request.GetToGeneration()))
-	if err != nil {
-		return nil, nil, err
-	}
-	changes, err := c.ListChanges(ctx)
-	if err != nil {
-		c.close()
-	}
-	return c, changes, err
+func (s *Service) openComparedCheckpoint(ctx context.Context, request *pb.DiffRequest) (*pinnedCheckpoint, error) {
+	return s.openCheckpoint(ctx, request.GetWorkspace(), request.GetCheckpoint(), cmp.Or(request.GetFromGeneration(), request.GetToGeneration()))
 }
 
 func (s *Service) diffCheckpoint(ctx context.Context, request *pb.DiffRequest) (*pb.DiffResponse, error) {
-	c, changes, err := s.openComparedCheckpoint(ctx, request)
+	c, err := s.openComparedCheckpoint(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	defer c.close()
+	changes, touches, err := c.ListChanges(ctx)
+	if err != nil {
+		return nil, err
+	}
 	response := &pb.DiffResponse{}
 	for _, sides := range changes {
 		response.Changes = append(response.Changes, manifest.NewPathChange([]byte(sides[1].Path), sides[0].Exists(), sides[1].Exists()))
 	}
+	response.Changes = writeback.AddTouches(response.GetChanges(), touches)
 	return response, nil
 }
 
 func (s *Service) readCheckpointPatch(ctx context.Context, request *pb.DiffRequest, stream *connect.ServerStream[pb.ReadPatchResponse]) error {
-	c, entries, err := s.openComparedCheckpoint(ctx, request)
+	c, err := s.openComparedCheckpoint(ctx, request)
 	if err != nil {
 		return err
 	}
 	defer c.close()
+	entries, _, err := c.ListChanges(ctx)
+	if err != nil {
+		return err
+	}
 	changes := make([]gitpatch.Change, len(entries))
 	for index, sides := range entries {
 		changes[index] = gitpatch.Change{Before: gitpatch.Side{Entry: sides[0]}, After: gitpatch.Side{Entry: sides[1]}}

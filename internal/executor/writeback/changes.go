@@ -33,7 +33,7 @@ func (l *CommitState) ListChanges(ctx context.Context, capture *snapshot.Capture
 		messages = append(messages, manifest.NewPathChange([]byte(change.After.Path), change.Before.Exists(), change.After.Exists()))
 	}
 	if listsTouches {
-		messages = addTouches(messages, l.findSavedTouches(ctx, capture, private))
+		messages = AddTouches(messages, l.findSavedTouches(ctx, capture, private))
 	}
 	return messages, skipped, nil
 }

@@ -105,6 +105,7 @@ func (l *CommitState) Checkpoint(ctx context.Context, capture *snapshot.Capture,
 			}
 		}
 	}
+	result.GetCheckpoint().Generation = uint64(l.GetShownGeneration()) // Storage gives the pinned one.
 	return &pb.CheckpointResponse{Checkpoint: result.GetCheckpoint(), Skipped: listSkipped(capture)}, nil
 }
 
@@ -188,6 +189,7 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 	for _, entry := range manifest.Diff(l.base.Tree(), capture.Tree) {
 		entries, description.Changes = append(entries, entry), append(description.Changes, entry.ToProto())
 	}
+	l.RecordLinks(capture)
 	description.RunPreconditions, description.TrackedReads = l.record.GetRunPreconditions(), l.readTrackedReads()
 	description.RunOverrides = l.record.GetRunOverrides()
 	description.Layouts = capture.ListFileLayouts(entries)

@@ -102,6 +102,9 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 // saveChanges plans and sends the commit. Its caller checks and explains each error.
 func (c *commit) saveChanges(ctx context.Context) (response *pb.CommitResponse, err error) {
 	l, request, capture := c.CommitState, c.request, c.capture
+	if l.getReads != nil || len(request.GetRequireUnchanged()) > 0 {
+		l.RecordLinks(capture)
+	}
 	if !request.GetAcceptStaleReads() {
 		if c.reads, err = changeset.NewTrackedReads(l.readTrackedReads()); err != nil {
 			return nil, err
@@ -110,7 +113,6 @@ func (c *commit) saveChanges(ctx context.Context) (response *pb.CommitResponse, 
 	if err := c.checkForkIsComplete(ctx); err != nil {
 		return nil, err
 	}
-	c.recordMovedEntries()
 	if err := c.resolveReplayedChanges(ctx); err != nil {
 		return nil, err
 	}
@@ -121,6 +123,7 @@ func (c *commit) saveChanges(ctx context.Context) (response *pb.CommitResponse, 
 		return nil, err
 	}
 	defer func() { c.clearMoves(response) }()
+	c.recordMovedEntries()
 	c.gitGroups = c.findGitGroups()
 	c.optional = l.findOptionalChanges(capture, c.changes, c.moves)
 	if err := cmp.Or(c.planTimes(ctx), l.outputs.GetError()); err != nil {

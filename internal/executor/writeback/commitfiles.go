@@ -124,6 +124,7 @@ func (l *CommitState) commitSentFiles(ctx context.Context, files *pb.CommitFiles
 	}
 	classifier := l.newChangeClassifier(ctx, capture)
 	isMergeable := map[string]bool{}
+	var unchangedPaths []string // Only the mergeable ones.
 	for _, path := range sortKeys(l.sentPaths) {
 		entry, group := capture.Tree.Get(path), classifier.Classify(path).Group
 		isMergeable[path] = entry.Kind == manifest.File && group == nil && l.rules.GetMergeMode(path, request.GetMerge()) != pathrules.MergeNone
@@ -133,10 +134,18 @@ func (l *CommitState) commitSentFiles(ctx context.Context, files *pb.CommitFiles
 			}
 		} else if !isMergeable[path] {
 			l.confirmedScopes = append(l.confirmedScopes, listConfirmedScopes(capture.Tree, path, group)...)
+		} else {
+			unchangedPaths = append(unchangedPaths, path)
 		}
 	}
-	if classifier.readErr != nil {
-		return nil, classifier.readErr
+	head, err := l.readHead(ctx, unchangedPaths)
+	if err := cmp.Or(classifier.readErr, err); err != nil {
+		return nil, err
+	}
+	for _, path := range unchangedPaths {
+		if head.entries[path].entry.Kind != manifest.File { // No merge keeps the sent content of a deleted file.
+			l.confirmedScopes = append(l.confirmedScopes, changeset.Scope{Path: path})
+		}
 	}
 	response, err := l.Commit(ctx, request, func(context.Context) (*snapshot.Capture, error) { return capture, nil })
 	if err != nil || response.GetGeneration() == files.GetBaseGeneration()+1 && response.GetChanged() {
@@ -145,7 +154,8 @@ func (l *CommitState) commitSentFiles(ctx context.Context, files *pb.CommitFiles
 	for _, path := range sortKeys(l.sentPaths) {
 		// This call has not seen the saved content of a replayed write, nor that of a file which it left out as unchanged.
 		isUnseen := response.GetReplayed() || response.GetChanged() && capture.Tree.Get(path).Equal(l.base.Tree().Get(path))
-		if l.saved[path].diverged || isMergeable[path] && isUnseen {
+		upstream, isRead := head.entries[path]
+		if l.saved[path].diverged || isMergeable[path] && isUnseen || isRead && !upstream.entry.HasSameContent(capture.Tree.Get(path)) {
 			response.MergedPaths = append(response.MergedPaths, []byte(path))
 		}
 	}
@@ -190,6 +200,11 @@ func listConfirmedScopes(tree manifest.Tree, path string, group *pathrules.Group
 	return append(scopes, listGroupScopes(group)...)
 }
 
+// describeFileConflict is the message of newConflictError for a commit without a mount.
+func describeFileConflict(workspace string, baseGeneration uint64, conflicts string) string {
+	return fmt.Sprintf("other commits changed %q after generation %d:\n%sRead the newest generation, and use it as the base.", workspace, baseGeneration, conflicts)
+}
+
 // explainFileCommitError replaces the advice for a mount.
 func explainFileCommitError(request *pb.CommitFilesRequest, err error) error {
 	if err == nil {
@@ -198,8 +213,9 @@ func explainFileCommitError(request *pb.CommitFilesRequest, err error) error {
 	explained := apierror.From(err)
 	switch explained.Code {
 	case apierror.Conflict:
-		explained.Message = fmt.Sprintf("other commits changed %q after generation %d:\n%sRead the newest generation, and use it as the base.",
-			request.GetWorkspace(), request.GetBaseGeneration(), describeConflicts(explained.Conflicts, nil))
+		if isRefusal(err) {
+			explained.Message = describeFileConflict(request.GetWorkspace(), request.GetBaseGeneration(), describeConflicts(explained.Conflicts, nil))
+		}
 	case apierror.BaseExpired:
 		explained.Message = fmt.Sprintf("generation %d of %q is no longer a valid base: read the newest one, and use it as the base",
 			request.GetBaseGeneration(), request.GetWorkspace())

@@ -82,6 +82,8 @@ type CommitState struct {
 	proposal *Proposal
 	// getReads is nil unless the mount tracks reads.
 	getReads func() *pb.TrackedReads
+	// ownLinks are those of RecordLinks.
+	ownLinks []manifest.Entry
 	// movedEntries are those of recordMovedEntries since the last TakeMovedKeys, by their key as a read.
 	movedEntries map[string]manifest.Entry
 	// isRebasingLive is set while a live rebase is planned.

@@ -43,7 +43,7 @@ func (w *Writer) OpenFork(ctx context.Context, source, fork PinnedTree, headGene
 	}
 	p.state.SetReadSource(func() *pb.TrackedReads {
 		globs := slices.Concat(source.Result.GetWorkspace().GetRules().GetTrackReads(), info.GetRules().GetTrackReads(), info.GetForkSource().GetTrackReads())
-		return assumeAllRead(slices.Compact(slices.Sorted(slices.Values(globs))), p.state.savedTree)
+		return assumeAllRead(slices.Compact(slices.Sorted(slices.Values(globs))), p.state.ListLinkTrees())
 	})
 	if p.forkMerge.GetPreviousGeneration() == 0 {
 		return p, nil
@@ -73,14 +73,16 @@ func (w *Writer) OpenFork(ctx context.Context, source, fork PinnedTree, headGene
 }
 
 // assumeAllRead returns the reads of a fork, which has no record of what its runs have read. It is nil without globs.
-func assumeAllRead(globs []string, tree manifest.Tree) *pb.TrackedReads {
+func assumeAllRead(globs []string, trees []manifest.Tree) *pb.TrackedReads {
 	if len(globs) == 0 {
 		return nil
 	}
 	tracked := &pb.TrackedReads{Globs: globs, IsAll: true}
-	filter, _ := changeset.NewReadFilter(globs, tree) // The commit reports an invalid glob.
-	for _, key := range filter.ListIndirectKeys() {
-		tracked.Keys = append(tracked.Keys, []byte(key))
+	for _, tree := range trees {
+		filter, _ := changeset.NewReadFilter(globs, tree) // The commit reports an invalid glob.
+		for _, key := range filter.ListIndirectKeys() {
+			tracked.Keys = append(tracked.Keys, []byte(key))
+		}
 	}
 	return tracked
 }

@@ -24,7 +24,7 @@ const (
 
 // addPreconditions adds the caller's preconditions, and those of the changed atomic groups and the replaced directories.
 func (c *commit) addPreconditions(ctx context.Context) error {
-	required, err := changeset.ResolveRequiredPaths(c.savedTree, c.capture.Tree, c.request.GetRequireUnchanged())
+	required, err := changeset.ResolveRequiredPaths(c.savedTree, c.capture.Tree.Apply(c.ownLinks), c.request.GetRequireUnchanged())
 	if err != nil {
 		return err
 	}

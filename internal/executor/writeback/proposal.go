@@ -36,6 +36,8 @@ type Proposal struct {
 	hasInheritedKey bool
 	// forkMerge is nil for a checkpoint.
 	forkMerge *pb.ForkMerge
+	// retainedChunks has the content of the diverged entries that ListChanges has returned.
+	retainedChunks map[chunk.Hash][]byte
 	// downloaded is nil until Merge.
 	downloaded *spool.Spool
 	isDryRun   bool
@@ -97,6 +99,12 @@ func (p *Proposal) newCapture() *snapshot.Capture {
 func (p *Proposal) ReadChunks(ctx context.Context, refs []chunk.Ref, deliver packclient.DeliverFunc) error {
 	refsByOwner := map[id.Workspace][]chunk.Ref{}
 	for _, ref := range refs {
+		if data, isRetained := p.retainedChunks[ref.Hash]; isRetained {
+			if err := deliver(ref.Hash, data); err != nil {
+				return err
+			}
+			continue
+		}
 		ownerID := p.state.workspaceID
 		if p.isInHolder(ref.Hash) {
 			ownerID = p.holderID
@@ -144,21 +152,35 @@ func (p *Proposal) GetVisibleTree(ctx context.Context) (manifest.Tree, error) {
 	return tree.Apply(deletions), err
 }
 
-// ListChanges returns the entries before and after each uncommitted change of content that is not excluded, in path order.
-func (p *Proposal) ListChanges(ctx context.Context) (changes [][2]manifest.Entry, _ error) {
+// GetBaseGeneration returns the generation that the proposal's mount was made from or last rebased onto.
+func (p *Proposal) GetBaseGeneration() uint64 { return uint64(p.state.GetShownGeneration()) }
+
+// ListChanges returns the entries before and after each uncommitted change that is not excluded, in path order, and the files whose time alone has changed.
+// As for a merge, a change is relative to what the mount last saved. ReadChunks has the content of both entries.
+func (p *Proposal) ListChanges(ctx context.Context) (changes [][2]manifest.Entry, touches []manifest.Entry, _ error) {
 	visible, err := p.GetVisibleTree(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	p.retainedChunks = map[chunk.Hash][]byte{}
 	for before, after := range manifest.Diff(p.state.savedTree, visible) {
 		if before.HasSameContent(after) {
 			continue
 		}
-		if p.state.saved[before.Path].diverged { // Storage never had that version.
-			before = p.state.base.Tree().Get(before.Path)
+		if p.state.saved[before.Path].diverged && before.Size > 0 { // Storage never had that version.
+			content, err := p.readDiverged(ctx, before)
+			if err != nil {
+				return nil, nil, err
+			} else if !slices.Equal(chunk.Split(content), before.Chunks) { // Only the versions of merged files are retained.
+				before = manifest.Entry{Path: before.Path}
+			}
+			for index, ref := range before.AllChunks() {
+				p.retainedChunks[ref.Hash] = content[index*chunk.MaxSize:][:ref.Size]
+			}
 		}
-		if !before.HasSameContent(after) {
-			changes = append(changes, [2]manifest.Entry{before, after})
-		}
+		changes = append(changes, [2]manifest.Entry{before, after})
 	}
-	return changes, err
+	return changes, p.state.findTouches(ctx, snapshot.NewCapture(visible, nil, p.readChunk)), nil
 }
 
 // checkFence applies the fence and the failures that the proposal's mount had.

@@ -112,6 +112,7 @@ func (p *Proposal) commitOnce(ctx context.Context, request *pb.CommitRequest) (*
 // captureSelection is CapturePaths for a proposal.
 func (p *Proposal) captureSelection(ctx context.Context, request *pb.CommitRequest) (capture *snapshot.Capture, err error) {
 	capture = p.newCapture()
+	p.state.RecordLinks(capture)
 	capture.Included = changeset.NewOverrides(request)
 	if selection := changeset.NewPathSelection(request.GetPaths()); len(request.GetPaths()) > 0 && !selection.Contains("") {
 		capture.Selection = selection

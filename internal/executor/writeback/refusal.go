@@ -72,6 +72,8 @@ func (l *CommitState) newConflictError(conflicts []*pb.Conflict, reasons map[str
 		l.record.GetWorkspace().GetName(), l.GetShownGeneration(), lines, l.record.GetDirectory(), mergeAdvice, otherAdvice)
 	if l.proposal != nil {
 		err.Message = l.proposal.describeConflict(lines, mergeAdvice != "")
+	} else if l.sentPaths != nil {
+		err.Message = describeFileConflict(l.record.GetWorkspace().GetName(), l.record.GetGeneration(), lines)
 	}
 	err.Conflicts = conflicts
 	return explainedError{err}

@@ -96,6 +96,7 @@ func (l *CommitState) getUnsavedSelection() snapshot.Selection {
 // If they hold up to the head, then it makes no difference that they refer to that generation afterwards.
 func (l *CommitState) CheckRunPreconditions(ctx context.Context, capture *snapshot.Capture) error {
 	c := &commit{CommitState: l, request: AddRunOptions(&pb.CommitRequest{}, l.record), capture: capture}
+	l.RecordLinks(capture)
 	err := c.checkRequiredPaths(ctx)
 	if !apierror.HasCode(err, apierror.Conflict) {
 		return err

@@ -60,8 +60,8 @@ func (l *CommitState) findTouches(ctx context.Context, capture *snapshot.Capture
 	return touches
 }
 
-// addTouches returns changes, which is in path order, with the files whose time alone has changed.
-func addTouches(changes []*pb.PathChange, touches []manifest.Entry) []*pb.PathChange {
+// AddTouches returns changes, which is in path order, with the files whose time alone has changed.
+func AddTouches(changes []*pb.PathChange, touches []manifest.Entry) []*pb.PathChange {
 	for _, entry := range touches {
 		changes = append(changes, &pb.PathChange{Path: []byte(entry.Path), Kind: manifest.TouchedKind})
 	}

@@ -3,14 +3,12 @@ package writeback
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"iter"
 	"slices"
 	"strings"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/changeset"
-	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/reads"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -38,6 +36,27 @@ func (l *CommitState) SetReadSource(getReads func() *pb.TrackedReads) { l.getRea
 // GetSavedTree returns the mount's generation with its own commits and live rebases applied.
 func (l *CommitState) GetSavedTree() manifest.Tree { return l.savedTree }
 
+// RecordLinks notes the symbolic links that the run has made, unless capture has only some paths. A read or a precondition can pass through those too.
+func (l *CommitState) RecordLinks(capture *snapshot.Capture) {
+	if capture.Selection != nil {
+		return
+	}
+	l.ownLinks = nil
+	for before, after := range manifest.Diff(l.savedTree, capture.Tree) {
+		if after.Kind == manifest.Symlink && !before.HasSameContent(after) {
+			l.ownLinks = append(l.ownLinks, after)
+		}
+	}
+}
+
+// ListLinkTrees returns the trees in which the run may have followed symbolic links: the saved one, and that with the links of RecordLinks.
+func (l *CommitState) ListLinkTrees() []manifest.Tree {
+	if len(l.ownLinks) == 0 {
+		return []manifest.Tree{l.savedTree}
+	}
+	return []manifest.Tree{l.savedTree, l.savedTree.Apply(l.ownLinks)}
+}
+
 func (l *CommitState) readTrackedReads() *pb.TrackedReads {
 	if l.getReads == nil {
 		return nil
@@ -61,6 +80,16 @@ func (c *commit) recordMovedEntries() {
 		if change.After.Kind == manifest.File && (change.Before.Kind != manifest.File || !slices.Equal(change.Before.Chunks, change.After.Chunks)) {
 			c.movedEntries[change.After.Path] = change.After
 		}
+	}
+	for before, after := range manifest.Diff(c.savedTree, c.capture.Tree) { // With equal content, only the inode shows a move.
+		if after.Kind == manifest.File && slices.Equal(before.Chunks, after.Chunks) && before.Kind == manifest.File {
+			if origin, savedID := c.capture.FindFileOrigin(after.Path), c.getSavedDirectoryID(after.Path); origin.ID != savedID && origin.BaseID != savedID {
+				c.movedEntries[after.Path] = after
+			}
+		}
+	}
+	for _, path := range c.unchangedTargets {
+		c.movedEntries[path] = c.capture.Tree.Get(path)
 	}
 	if len(isSourceID) == 0 {
 		return
@@ -222,48 +251,4 @@ func (c *commit) attempt(ctx context.Context, p *proposal, reservationID []byte)
 	}
 	return nil, apierror.New(apierror.Busy, "other commits overtook this one %d times while its tracked reads were validated; repeat it, or track fewer paths",
 		maxReadValidationCount)
-}
-
-// Check returns a head in which no other commit has changed paths, a tracked read or a change of capture. Otherwise it returns their conflict.
-func (l *CommitState) Check(ctx context.Context, capture *snapshot.Capture, paths [][]byte) (*pb.GenerationResponse, error) {
-	c := &commit{CommitState: l, capture: capture}
-	changes, _, _, changesErr := l.findUnsavedChanges(ctx, capture)
-	named, namedErr := changeset.ResolveRequiredPaths(l.savedTree, capture.Tree, paths)
-	sidecars, sidecarsErr := c.listSidecarScopes(ctx, named)
-	tracked, trackedErr := changeset.NewTrackedReads(l.readTrackedReads())
-	if err := cmp.Or(changesErr, namedErr, sidecarsErr, trackedErr); err != nil {
-		return nil, err
-	}
-	head, err := l.readHeadTree(ctx)
-	if err != nil {
-		return nil, err
-	}
-	reasons, isNamed := l.findStaleReads(tracked, head), changeset.NewScopeSet(slices.Concat(named, sidecars))
-	moves, err := findMoves(ctx, l, capture, l.outputs)
-	if err != nil {
-		return nil, err
-	}
-	c.changes = changes
-	optional := l.findOptionalChanges(capture, changes, moves)
-	var groupScopes []changeset.Scope
-	gitGroups, isVisited := c.findGitGroups(), map[*pathrules.Group]bool{nil: true}
-	for _, listed := range changes {
-		if _, isGit := gitGroups[listed.Group]; !isGit && !isVisited[listed.Group] {
-			isVisited[listed.Group], groupScopes = true, append(groupScopes, listGroupScopes(listed.Group)...)
-		}
-	}
-	isInChangedGroup := changeset.NewScopeSet(groupScopes)
-	for saved, upstream := range l.listUpstreamChanges(head) {
-		own, isChanged := changes.Find(saved.Path)
-		isSharedDirectory := upstream.Kind == manifest.Directory && upstream.HasSameContent(own.After)
-		if isNamed.Covers(upstream) {
-			reasons[saved.Path] = reasonRequired
-		} else if isChanged && !isSharedDirectory && !optional.IsDisplaceable(saved.Path) {
-			reasons[saved.Path] = "the mount has changed it too"
-		} else if isInChangedGroup.Covers(upstream) {
-			reasons[saved.Path] = "the mount has changed its atomic group"
-		}
-	}
-	advice := fmt.Sprintf("The mount at %q is unchanged. `snapws rebase` moves it to the newest generation.", l.record.GetDirectory())
-	return &pb.GenerationResponse{Generation: head.generation}, l.newStaleError(ctx, reasons, head, advice)
 }

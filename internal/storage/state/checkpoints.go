@@ -108,7 +108,11 @@ func (t *transaction) deleteCheckpoint(deletion *pb.DeleteCheckpoint) (*pb.Resul
 		return nil, apierror.New(apierror.PermissionDenied, "checkpoint %x was not made from mount %.32s", holder.Id, deletion.MountId)
 	}
 	t.removeCheckpoint(holder)
-	return &pb.Result{Checkpoint: t.describeCheckpoint(checkpoint)}, nil
+	info := t.describeCheckpoint(checkpoint)
+	if t.isActive(format.StateVersion5) {
+		info.Generation = max(info.Generation, checkpoint.RebasedGeneration)
+	}
+	return &pb.Result{Checkpoint: info}, nil
 }
 
 // removeCheckpoint does nothing unless holder, which may be nil, holds a checkpoint.
@@ -182,7 +186,9 @@ func (v *View) ListCheckpoints(request *pb.ListCheckpointsRequest) (_ *pb.ListCh
 		if response.More = !page.add(checkpoint.Info, maxPageLength); response.More {
 			break
 		}
-		response.Checkpoints = append(response.Checkpoints, v.describeCheckpoint(checkpoint))
+		info := v.describeCheckpoint(checkpoint)
+		info.Generation = max(info.Generation, checkpoint.RebasedGeneration)
+		response.Checkpoints = append(response.Checkpoints, info)
 	}
 	return response, nil
 }

@@ -35,6 +35,8 @@ type inodeTable struct {
 	getInodes func() []erofs.Inode
 	// getPaths returns the path of each of their numbers, and of those of the directories.
 	getPaths func() map[uint32]string
+	// samples are the first few, by which a mount finds the bits that xino gives this layer.
+	samples []erofs.Inode
 	// indexPaths are the paths that may be Git's indexes.
 	indexPaths []string
 	// isShown is set once an index shows one of the inode numbers.
@@ -47,6 +49,7 @@ func newInodeTable(layout *erofs.Layout) *inodeTable {
 		slices.SortFunc(inodes, func(a, b erofs.Inode) int { return strings.Compare(a.Path, b.Path) })
 		return inodes
 	})}
+	table.samples = slices.Clone(inodes[:min(len(inodes), sampleInodeCount)])
 	directories := layout.ListDirectoryInodes()
 	table.getPaths = sync.OnceValue(func() map[uint32]string {
 		paths := make(map[uint32]string, len(inodes)+len(directories))
@@ -61,22 +64,6 @@ func newInodeTable(layout *erofs.Layout) *inodeTable {
 		}
 	}
 	return table
-}
-
-// newPathLookup returns reads.Layers.ListLowerPaths. Each image starts at a random number, so two rarely have the same one.
-func newPathLookup(layers []*layer) func(number uint32) []string {
-	tables := make([]*inodeTable, len(layers))
-	for depth, l := range layers {
-		tables[depth] = l.table
-	}
-	return func(number uint32) (paths []string) {
-		for _, table := range tables {
-			if path, exists := table.getPaths()[number]; exists {
-				paths = append(paths, path)
-			}
-		}
-		return paths
-	}
 }
 
 type chunkReader = func(ctx context.Context, ref chunk.Ref, buffer []byte) ([]byte, error)

@@ -33,8 +33,8 @@ type mount struct {
 	flusher *snapshot.Flusher
 	// areImagesWritten is nil for the overlay of an earlier process. See watchImages.
 	areImagesWritten chan struct{}
-	// listLowerPaths is set for Spec.BeforePublish.
-	listLowerPaths func(number uint32) []string
+	// lowerTables is set for Spec.BeforePublish.
+	lowerTables []*inodeTable
 
 	// mutex guards the remaining fields.
 	mutex  sync.Mutex
@@ -86,7 +86,8 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 		return m.closeOverlay(overlay, err)
 	}
 	if spec.BeforePublish != nil {
-		spec.BeforePublish(overlay, reads.Layers{Upper: m.upper, ListLowerPaths: m.listLowerPaths})
+		listLowerPaths := newPathLookup(m.lowerTables, func(path string) uint64 { return getInodeNumber(overlay, path) })
+		spec.BeforePublish(overlay, reads.Layers{Upper: m.upper, ListLowerPaths: listLowerPaths})
 	}
 	if failpoint.Reach("overlay.publish"); replaced != nil {
 		err = replaced.end(ctx, nil, spec.CheckReplaced, func() error { return m.replace(replaced, overlay, directory) })

@@ -29,7 +29,7 @@ type Layers struct {
 	// Upper is a descriptor of the upper directory.
 	Upper int
 	// ListLowerPaths returns the paths that have an inode number in the lower layers.
-	ListLowerPaths func(number uint32) []string
+	ListLowerPaths func(number uint64) []string
 }
 
 // A file describes an inode. birthTime tells it from an earlier one with its number.
@@ -219,7 +219,7 @@ func (r *Record) resolveUsage(used usage, reads *Reads) bool {
 	isLower := used.number>>layerShift != 0
 	placed, isPlaced := r.placements[used.number]
 	if isLower && r.layers != nil {
-		paths = r.layers.ListLowerPaths(uint32(used.number))
+		paths = r.layers.ListLowerPaths(used.number)
 	}
 	if isPlaced {
 		for _, path := range paths { // The run may have moved or linked it from there.
