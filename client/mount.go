@@ -273,7 +273,9 @@ type CommitResult struct {
 	Attempts int           `json:"attempts"`
 	Skipped  []SkippedPath `json:"skipped"`
 	// Replayed means that this is the result of an earlier call with the same RequestID.
-	Replayed bool    `json:"replayed"`
+	Replayed bool `json:"replayed"`
+	// Repeated means that this call saved nothing, and reports the previous commit of the mount, whose caller may have that result too.
+	Repeated bool    `json:"repeated,omitempty"`
 	Timings  Timings `json:"timings,omitempty"`
 	// MergedPaths are the files of a CommitFiles or Put whose saved content may have another commit's changes. Read them again before the next edit.
 	MergedPaths []string `json:"merged_paths,omitempty"`
@@ -330,7 +332,7 @@ func convertCommitResult(response *pb.CommitResponse) CommitResult {
 	return CommitResult{
 		Workspace: response.GetWorkspace(), Generation: response.GetGeneration(), Changed: response.GetChanged(), Timings: response.GetTimings(),
 		Attempts: int(response.GetAttempts()), Skipped: convertAll(response.GetSkipped(), convertSkipped), Replayed: response.GetReplayed(),
-		GenerationID: hex.EncodeToString(response.GetGenerationId()), Warnings: response.GetWarnings(),
+		GenerationID: hex.EncodeToString(response.GetGenerationId()), Warnings: response.GetWarnings(), Repeated: response.GetRepeated(),
 	}
 }
 

@@ -96,7 +96,8 @@ func (s *service) handleCall(ctx context.Context, m *mountEntry, call commitfsm.
 			return commitfsm.Reply{Err: err}
 		}
 	}
-	if err := s.checkOutcome(ctx, m, call.Request); err != nil {
+	outcomeErr, err := s.checkOutcome(ctx, m, call.Request)
+	if err != nil {
 		return commitfsm.Reply{Err: err}
 	}
 	var captureErr error
@@ -105,6 +106,7 @@ func (s *service) handleCall(ctx context.Context, m *mountEntry, call commitfsm.
 		slog.Warn("the --save paths of a commit do not count as unsaved if it fails", "directory", m.Directory, "error", err)
 	}
 	return commitState.HandleCall(ctx, call, writeback.MountAccess{
+		OutcomeErr: outcomeErr, Capture: s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: true}),
 		Recover: func() (error, error) {
 			if captureErr = s.recoverMount(ctx, m); m.IsRemoved() {
 				return nil, captureErr

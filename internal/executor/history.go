@@ -66,19 +66,22 @@ func (s *service) restorePin(ctx context.Context, i *instance) error {
 }
 
 // checkOutcome precedes each commit of an acquired mount, so that none reports a result that storage has lost.
-func (s *service) checkOutcome(ctx context.Context, m *mountEntry, request *pb.CommitRequest) error {
+// outcomeErr is what the commit reports in place of a fork that is gone.
+func (s *service) checkOutcome(ctx context.Context, m *mountEntry, request *pb.CommitRequest) (outcomeErr, _ error) {
 	protocol := m.commitState.GetProtocolState()
 	if protocol.Outcome() == nil || m.commitState.HasPending() {
-		return nil
+		return nil, nil
 	}
 	fork, err := protocol.Outcome().GetToFork(), s.checkHistory(ctx, m.instance, false)
 	isDropped := fork == "" && m.getFence().Has(apierror.HistoryLost)
 	// The mount's epoch says nothing about a loss in another cell.
 	mayBeLost := len(m.record.GetClusterEpoch()) > 0 || id.GetCell(protocol.Outcome().GetResponse().GetForkId()) != id.GetCell(m.record.GetWorkspace().GetId())
-	if err == nil && fork != "" && mayBeLost {
+	// Such a commit reports no success of the fork, and so need not wait for its cell.
+	hasOtherKey := request.GetToFork() == "" && request.GetRequestKey() != "" && request.GetRequestKey() != protocol.Outcome().GetRequestKey()
+	if err == nil && fork != "" && mayBeLost && !hasOtherKey {
 		if err = m.commitState.CheckForkOutcome(ctx); apierror.HasCode(err, apierror.NotFound) {
 			if isDropped = request.GetToFork() != "" && request.GetToFork() != fork; !isDropped {
-				return err
+				return err, nil
 			}
 		}
 	}
@@ -86,9 +89,9 @@ func (s *service) checkOutcome(ctx context.Context, m *mountEntry, request *pb.C
 		err = m.commitState.DropOutcome()
 	}
 	if err != nil {
-		return protocol.NewUnknownError(err)
+		return nil, protocol.NewUnknownError(err)
 	}
-	return nil
+	return nil, nil
 }
 
 // checkHistories checks each mount soon after a loss, before collection removes the evidence, and ends the retention of unmounted ones.

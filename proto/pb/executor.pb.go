@@ -1528,7 +1528,9 @@ type CommitResponse struct {
 	// The milliseconds of this call, by phase.
 	Timings map[string]float64 `protobuf:"bytes,70,rep,name=timings,proto3" json:"timings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Effects that the caller may not expect, such as a move of the workspace to another Git branch.
-	Warnings      []string `protobuf:"bytes,71,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,71,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// This call saved nothing, and reports the mount's previous commit. The caller of that commit may have this result too.
+	Repeated      bool `protobuf:"varint,72,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1645,6 +1647,13 @@ func (x *CommitResponse) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *CommitResponse) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
 }
 
 type MergeRequest struct {
@@ -4380,7 +4389,7 @@ const file_executor_proto_rawDesc = "" +
 	"\vsaved_paths\x182 \x03(\fR\n" +
 	"savedPaths\x12#\n" +
 	"\romitted_paths\x183 \x03(\fR\fomittedPaths\x12,\n" +
-	"\x12accept_stale_reads\x184 \x01(\bR\x10acceptStaleReads\"\x82\x04\n" +
+	"\x12accept_stale_reads\x184 \x01(\bR\x10acceptStaleReads\"\x9e\x04\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1e\n" +
 	"\n" +
@@ -4395,7 +4404,8 @@ const file_executor_proto_rawDesc = "" +
 	"\rgeneration_id\x18\x15 \x01(\fR\fgenerationId\x12!\n" +
 	"\fmerged_paths\x18* \x03(\fR\vmergedPaths\x12@\n" +
 	"\atimings\x18F \x03(\v2&.snapws.v1.CommitResponse.TimingsEntryR\atimings\x12\x1a\n" +
-	"\bwarnings\x18G \x03(\tR\bwarnings\x1a:\n" +
+	"\bwarnings\x18G \x03(\tR\bwarnings\x12\x1a\n" +
+	"\brepeated\x18H \x01(\bR\brepeated\x1a:\n" +
 	"\fTimingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xad\x01\n" +

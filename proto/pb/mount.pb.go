@@ -674,7 +674,9 @@ type PendingCommit struct {
 	// The commit has no --path, so the mount keeps no checkpointed change after it.
 	IsWhole bool `protobuf:"varint,30,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`
 	// Its merge has left regenerable changes unsaved, so its acceptance sets CommitState.omits_outputs.
-	OmitsOutputs  bool `protobuf:"varint,40,opt,name=omits_outputs,json=omitsOutputs,proto3" json:"omits_outputs,omitempty"`
+	OmitsOutputs bool `protobuf:"varint,40,opt,name=omits_outputs,json=omitsOutputs,proto3" json:"omits_outputs,omitempty"`
+	// For an attempt that can leave the mount's changes unsaved, as a replay and a commit to a fork do: the digest of those changes.
+	ChangesDigest []byte `protobuf:"bytes,41,opt,name=changes_digest,json=changesDigest,proto3" json:"changes_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +758,13 @@ func (x *PendingCommit) GetOmitsOutputs() bool {
 		return x.OmitsOutputs
 	}
 	return false
+}
+
+func (x *PendingCommit) GetChangesDigest() []byte {
+	if x != nil {
+		return x.ChangesDigest
+	}
+	return nil
 }
 
 // What a checkpoint holds about its mount, beside chunks. Executors of later releases read it.
@@ -1046,7 +1055,9 @@ type CommitOutcome struct {
 	// Has only the preconditions of the request. It is unset if they are unknown.
 	Preconditions *CommitRequest `protobuf:"bytes,7,opt,name=preconditions,proto3" json:"preconditions,omitempty"`
 	// As in CommitRequest. Earlier releases omit it.
-	Paths         [][]byte `protobuf:"bytes,8,rep,name=paths,proto3" json:"paths,omitempty"`
+	Paths [][]byte `protobuf:"bytes,8,rep,name=paths,proto3" json:"paths,omitempty"`
+	// That of the PendingCommit, for a replay or a commit to a fork. Earlier releases omit it.
+	ChangesDigest []byte `protobuf:"bytes,9,opt,name=changes_digest,json=changesDigest,proto3" json:"changes_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1133,6 +1144,13 @@ func (x *CommitOutcome) GetPreconditions() *CommitRequest {
 func (x *CommitOutcome) GetPaths() [][]byte {
 	if x != nil {
 		return x.Paths
+	}
+	return nil
+}
+
+func (x *CommitOutcome) GetChangesDigest() []byte {
+	if x != nil {
+		return x.ChangesDigest
 	}
 	return nil
 }
@@ -1752,7 +1770,7 @@ const file_mount_proto_rawDesc = "" +
 	"\rchange_set_id\x18\x14 \x01(\fR\vchangeSetId\x12%\n" +
 	"\x0eresumed_digest\x18< \x01(\fR\rresumedDigest\x12\x1f\n" +
 	"\vis_retained\x18\x1e \x01(\bR\n" +
-	"isRetainedJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17J\x04\b\x1f\x10 \"\xac\x02\n" +
+	"isRetainedJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17J\x04\b\x1f\x10 \"\xd3\x02\n" +
 	"\rPendingCommit\x12,\n" +
 	"\acommand\x18\x01 \x01(\v2\x12.snapws.v1.CommandR\acommand\x125\n" +
 	"\vsaved_paths\x18\x02 \x03(\v2\x14.snapws.v1.SavedPathR\n" +
@@ -1764,7 +1782,8 @@ const file_mount_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"isTimeOnly\x12\x19\n" +
 	"\bis_whole\x18\x1e \x01(\bR\aisWhole\x12#\n" +
-	"\romits_outputs\x18( \x01(\bR\fomitsOutputs\"\xd1\x06\n" +
+	"\romits_outputs\x18( \x01(\bR\fomitsOutputs\x12%\n" +
+	"\x0echanges_digest\x18) \x01(\fR\rchangesDigest\"\xd1\x06\n" +
 	"\x15CheckpointDescription\x12*\n" +
 	"\achanges\x18\x01 \x03(\v2\x10.snapws.v1.EntryR\achanges\x12*\n" +
 	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x12,\n" +
@@ -1795,7 +1814,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x11DirectoryLocation\x12\x1d\n" +
 	"\n" +
 	"saved_path\x18\x01 \x01(\fR\tsavedPath\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\"\xca\x02\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\xf1\x02\n" +
 	"\rCommitOutcome\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x125\n" +
@@ -1806,7 +1825,8 @@ const file_mount_proto_rawDesc = "" +
 	"\n" +
 	"is_skipped\x18\x06 \x01(\bR\tisSkipped\x12>\n" +
 	"\rpreconditions\x18\a \x01(\v2\x18.snapws.v1.CommitRequestR\rpreconditions\x12\x14\n" +
-	"\x05paths\x18\b \x03(\fR\x05paths\"\xfb\x02\n" +
+	"\x05paths\x18\b \x03(\fR\x05paths\x12%\n" +
+	"\x0echanges_digest\x18\t \x01(\fR\rchangesDigest\"\xfb\x02\n" +
 	"\vOpenRequest\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.snapws.v1.CommitRequestR\arequest\x12)\n" +
 	"\x10shown_generation\x18\x02 \x01(\x04R\x0fshownGeneration\x12,\n" +

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -98,6 +99,33 @@ func TestPendingCommitToAnotherCellSurvivesACrash(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "one/fork", result.Workspace)
 	f.requireFile(f.api, "one/fork", "text")
+}
+
+func TestDeletedForkOfAnUnreportedCommitFailsOneCommit(t *testing.T) {
+	testcluster.RequireIntegration(t)
+	f := startCells(t, testcluster.Config{CellCount: 2, ExecutorCount: 1})
+	executor := f.Executors[0]
+	f.Create("zero/source", "")
+	directory := f.mountChanged(executor, "zero/source", "text")
+	var isSent atomic.Bool
+	failing := executor.HandleAt("commit.before-effect", func(_ context.Context, effect string) error {
+		if isSent.CompareAndSwap(false, effect == "commitfsm.Send") {
+			return nil
+		}
+		return io.ErrClosedPipe // The result is not stored.
+	})
+	_, err := f.api.Commit(t.Context(), directory, client.CommitOptions{ToFork: "one/fork"})
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	failing.Disable()
+	_, err = f.api.AbortCommit(t.Context(), directory)
+	require.ErrorIs(t, err, client.ErrAlreadyExists)
+	_, err = f.api.Delete(t.Context(), "one/fork")
+	require.NoError(t, err)
+	_, err = f.api.Commit(t.Context(), directory, client.CommitOptions{})
+	require.ErrorIs(t, err, client.ErrNotFound)
+	_, err = f.api.Commit(t.Context(), directory, client.CommitOptions{})
+	require.NoError(t, err)
+	f.requireFile(f.api, "zero/source", "text")
 }
 
 func TestPurgeListsAndErasesForksInOtherCells(t *testing.T) {

@@ -21,6 +21,7 @@ var checkpointScripts = map[string]string{
 		echo unsaved >>m/log
 		snapws rebase m --live
 		id=$(make_checkpoint m)
+		for command in "checkpoint m" "checkpoint --list $WS" "ls $WS --checkpoint $id"; do snapws $command --json | grep -q '"generation": *2'; done
 		upstream 'echo later >>other; rm new/data'
 		snapws gc
 		snapws mount "$WS" resumed --checkpoint "$id" --json | grep -q '"generation": *2'

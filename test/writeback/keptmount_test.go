@@ -2,13 +2,11 @@ package writeback
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -40,19 +38,36 @@ func TestKeptMountHasThePreconditionsOfItsRun(t *testing.T) {
 	}
 }
 
-func TestResultWithoutAcknowledgementIsReportedTwice(t *testing.T) {
+func TestSecondReportOfAResultSaysSo(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.GetShared(t, "")
 	w := newWorkspace(t, cluster, "")
 	r := w.mount(0, "echo 1 > output")
 	first, err := client.New(startProxy(t, cluster, nil, "AcknowledgeCommit")).Commit(t.Context(), r.Path, plain)
 	require.NoError(t, err)
-	expectedfailure.Run(t, "lost-call-leaves-no-record", "reports generation 2 again", func() error {
-		if second := r.commit(plain); second.Changed && second.Generation == first.Generation {
-			return fmt.Errorf("a commit without changes reports generation %d again", second.Generation)
+	second, third := r.commit(plain), r.commit(plain)
+	require.Equal(t, []any{first.Generation, true}, []any{second.Generation, second.Changed})
+	require.Equal(t, []bool{false, true, false, false}, []bool{first.Repeated, second.Repeated, third.Repeated, third.Changed})
+}
+
+func TestUnacknowledgedForkOrReplayHidesNoLaterChange(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.GetShared(t, "")
+	for _, isFork := range []bool{true, false} {
+		w := newWorkspace(t, cluster, "")
+		r, options := w.mount(0, "echo 1 > output"), client.CommitOptions{RequestID: "job"}
+		if w.mount(1, "echo 1 > other").commit(options); isFork {
+			options = client.CommitOptions{ToFork: w.name + "-fork"}
 		}
-		return nil
-	})
+		for _, options := range []client.CommitOptions{options, plain} {
+			result, err := client.New(startProxy(t, cluster, nil, "AcknowledgeCommit")).Commit(t.Context(), r.Path, options)
+			require.NoError(t, err)
+			require.Equal(t, !isFork, result.Replayed)
+		}
+		require.Contains(t, r.execute("echo 1 > later").failCommit(plain, client.ErrInvalidArgument).Message, "saved nothing")
+		r.commit(client.CommitOptions{ReplayedChanges: client.ReplayedSkip})
+		require.Contains(t, w.readHead(), "later")
+	}
 }
 
 func TestUnacknowledgedResultExemptsNoNewPrecondition(t *testing.T) {

@@ -247,6 +247,8 @@ func TestExpiredLeaseKeepsChanges(t *testing.T) {
 	failure := rebased.failCommit(text, client.ErrBaseExpired)
 	require.Contains(t, failure.Message, "rebase")
 	require.Contains(t, failure.Message, "--to-fork")
+	_, err := rebased.client.Checkpoint(t.Context(), rebased.Path, client.CheckpointOptions{})
+	requireCode(t, err, client.ErrBaseExpired) // It leaves no copy that could supersede the mount.
 	rebased.rebase(mergeText)
 	rebased.commit(plain)
 	require.Equal(t, files{"a": "one\n2\nthree\n"}, w.readHead())

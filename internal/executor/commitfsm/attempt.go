@@ -26,6 +26,9 @@ func (s State) applyAttempt(event AttemptApplied) (State, []Effect) {
 		RequestKey: command.GetRequestKey(), ToFork: command.GetCreateWorkspace().GetName(), Response: event.Response, Paths: open.GetRequest().GetPaths(),
 		Preconditions: &pb.CommitRequest{RequireUnchanged: open.GetRequest().GetRequireUnchanged(), RequireHead: open.GetRequest().GetRequireHead()},
 	}
+	if isWholeAnswer(s.outcome) {
+		s.outcome.ChangesDigest = s.attempt.GetChangesDigest()
+	}
 	s = s.closeRequest()
 	if queued := open.GetQueuedRequest(); queued != nil && !isWholeAnswer(s.outcome) && !s.HasKey(queued.GetRequestKey()) {
 		s.phase, s.request = Stored, &pb.OpenRequest{Request: queued, ShownGeneration: open.GetShownGeneration()} // It covers later changes.

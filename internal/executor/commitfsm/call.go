@@ -43,6 +43,8 @@ func (s State) reportOutcome(inspection Inspected) (State, []Effect) {
 		return s.endCall(Reply{Err: addOutcome(apierror.New(apierror.Unavailable, "this commit of %q was aborted", s.directory), s.outcome)})
 	} else if s.outcome == nil {
 		return s.findResponse()
+	} else if inspection.OutcomeErr != nil {
+		return s.endCall(Reply{Err: inspection.OutcomeErr, NeedsAcknowledgement: true})
 	}
 	response, first := proto.CloneOf(s.outcome.GetResponse()), &pb.CommitRequest{RequestKey: s.outcome.GetRequestKey(), ToFork: s.outcome.GetToFork()}
 	if key != "" && first.GetToFork() == "" {
@@ -63,7 +65,12 @@ func (s State) reportOutcome(inspection Inspected) (State, []Effect) {
 	case key != "":
 		response.Replayed = true
 	case s.phase == Applied && isWholeAnswer(s.outcome):
+		if inspection.HasLaterChanges && request.GetToFork() == "" {
+			return s.rejectCall(s.newLaterChangesError())
+		}
+		response.Repeated = true
 	case isCaptureImpossible:
+		response.Repeated = true
 		reason := "later changes, if any: " + apierror.ToProto(inspection.CaptureErr).GetMessage()
 		response.Skipped = append(response.Skipped, &pb.SkippedPath{Path: []byte("."), Reason: reason})
 	default:
@@ -173,7 +180,8 @@ func (s State) finishExecution(result Executed) (State, []Effect) {
 	case response.GetReplayed():
 		s.outcome = &pb.CommitOutcome{RequestKey: request.GetRequestKey(), Response: response, ToFork: request.GetToFork(), Paths: request.GetPaths()}
 	case mayBeRepeat:
-		response = previous.GetResponse()
+		response = proto.CloneOf(previous.GetResponse())
+		response.Repeated = true
 	}
 	s.call = call{}
 	return s.storeClosed(Reply{Response: proto.CloneOf(response), NeedsAcknowledgement: s.outcome != nil})
@@ -211,6 +219,19 @@ func (s State) ClassifyUnstored(request *pb.CommitRequest, err error) error {
 // newPreviousRequestError reports the mount's last request to a commit that is another one.
 func newPreviousRequestError(description string) error {
 	err := apierror.New(apierror.Unavailable, "this commit is another request than the mount's last one, %s; repeat it", description)
+	err.ConcernsEarlierRequest = true
+	return err
+}
+
+// newLaterChangesError rejects a commit that may be a repeat of the outcome's, which saves no later change, and may be a new one.
+// It is not retryable, because the next commit is another operation.
+func (s State) newLaterChangesError() error {
+	description := fmt.Sprintf("was replayed, because another commit had used request ID %q", s.outcome.GetRequestKey())
+	if s.outcome.GetToFork() != "" {
+		description = fmt.Sprintf("created the fork %q", s.outcome.GetToFork())
+	}
+	err := apierror.New(apierror.InvalidArgument, "the last commit of %q %s, and the mount has changed since. This commit saved nothing; "+
+		"the next one goes to the mount's own workspace", s.directory, description)
 	err.ConcernsEarlierRequest = true
 	return err
 }

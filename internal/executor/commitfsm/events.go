@@ -37,6 +37,10 @@ type (
 		ShownGeneration uint64
 		// ConflictErr is Inspect.Conflict with its advice, or nil if the workspace's rules may merge it.
 		ConflictErr error
+		// OutcomeErr says that the outcome no longer holds, because its fork is gone.
+		OutcomeErr error
+		// HasLaterChanges says that the mount's changes no longer have the changes_digest of the outcome.
+		HasLaterChanges bool
 	}
 	// ResponseFound follows FindResponse. Both fields are nil if there is none.
 	ResponseFound struct {

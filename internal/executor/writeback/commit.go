@@ -265,6 +265,7 @@ func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []
 			return err
 		},
 		func() error { buildSavedTree(); return nil },
+		func() error { pending.ChangesDigest = c.computeKeyedDigest(); return nil },
 	); err != nil {
 		return nil, err
 	}

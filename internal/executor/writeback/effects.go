@@ -64,8 +64,9 @@ func (o *operation) storeState(ctx context.Context, next commitfsm.State, store 
 func (o *operation) executeEffect(ctx context.Context, effect commitfsm.Effect) commitfsm.Event {
 	switch effect := effect.(type) {
 	case commitfsm.Inspect:
-		var result commitfsm.Inspected
+		result := commitfsm.Inspected{OutcomeErr: o.mount.OutcomeErr}
 		result.CaptureErr, result.Err = o.mount.Recover()
+		result.HasLaterChanges = result.CaptureErr == nil && result.Err == nil && o.hasLaterChanges(ctx, o.mount.Capture)
 		if conflict := apierror.FromProto(effect.Conflict); conflict != nil && !o.hasMergeRules() && !o.hasGitConflict(conflict) {
 			result.ConflictErr = o.explainRefusal(conflict)
 		}

@@ -102,7 +102,7 @@ func (l *CommitState) commitToForkIn(ctx context.Context, target *Writer, reques
 	var response *pb.CommitResponse
 	read := l.explainCollected(capture.ReadChunk)
 	submit := func() (isPending bool, err error) {
-		response, err = l.submitFork(ctx, command, skipped)
+		response, err = l.submitFork(ctx, command, skipped, l.computeChangesDigest(capture))
 		return l.HasPending(), err
 	}
 	if target != l.Writer {

@@ -1,11 +1,17 @@
 package writeback
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/commitfsm"
+	"github.com/quillfern/snapws/internal/executor/gitindex"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -15,6 +21,10 @@ import (
 type MountAccess struct {
 	// Recover prepares a capture. captureErr says why none is possible, and err ends the call.
 	Recover func() (captureErr, err error)
+	// OutcomeErr is commitfsm.Inspected.OutcomeErr.
+	OutcomeErr error
+	// Capture captures all paths of the recovered mount, also while it is in use.
+	Capture CaptureFunc
 	// The others execute the effects of their names. Execute saves the mount with Commit or CommitToFork.
 	ReadFence  func(commitfsm.ReadFence) commitfsm.FenceRead
 	StoreFence func(commitfsm.Fence) error
@@ -97,6 +107,7 @@ func (l *CommitState) KeepRequests(previous *CommitState, plan *RebasePlan) erro
 	if err := l.store.CopyResponses(previous.mountID, l.mountID); err != nil {
 		return err
 	}
+	l.ownLinks = previous.ownLinks
 	state := l.newState()
 	state.LastGenerationBeforeRebase, state.RequestedOverrides = previous.getLastOwnGeneration(), previous.state.GetRequestedOverrides()
 	resumedPaths := previous.listResumedPaths(plan, l.savedTree)
@@ -106,4 +117,35 @@ func (l *CommitState) KeepRequests(previous *CommitState, plan *RebasePlan) erro
 		return nil
 	}
 	return l.updateProtocol(protocol, mountstore.Update{State: state, SavedPaths: resumedPaths}, mountstore.Synced)
+}
+
+// computeChangesDigest identifies the differences of capture. It leaves out Git's indexes, which have two forms.
+func (l *CommitState) computeChangesDigest(capture *snapshot.Capture) []byte {
+	hash, buffer := sha256.New(), []byte(nil)
+	for before, after := range manifest.Diff(l.savedTree, capture.Tree) {
+		if before.HasSameContent(after) || gitindex.IsIndex(capture.Tree, after) {
+			continue
+		}
+		buffer = append(append(append(append(buffer[:0], after.Path...), 0), after.Target...), 0, byte(after.Kind))
+		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(after.Mode)), after.Size)
+		for _, chunkHash := range after.Chunks {
+			buffer = append(buffer, chunkHash[:]...)
+		}
+		hash.Write(buffer)
+	}
+	return hash.Sum(nil)
+}
+
+// hasLaterChanges is commitfsm.Inspected.HasLaterChanges. A mount that cannot be compared counts as changed.
+func (l *CommitState) hasLaterChanges(ctx context.Context, captureMount CaptureFunc) bool {
+	digest := l.protocol.Outcome().GetChangesDigest()
+	if len(digest) == 0 {
+		return false
+	}
+	capture, err := captureMount(ctx)
+	if err != nil {
+		return true
+	}
+	defer capture.Close()
+	return !bytes.Equal(digest, l.computeChangesDigest(capture))
 }

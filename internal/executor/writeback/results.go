@@ -65,12 +65,20 @@ func (c *commit) sendWithoutPayload(ctx context.Context, p *proposal, arguments 
 	command := c.storage.NewCommand()
 	command.RequestKey, command.RequestArguments = c.request.GetRequestKey(), arguments
 	command.Operation = &pb.Command_Commit{Commit: &pb.Commit{WorkspaceId: c.workspaceID.Bytes(), UnchangedGeneration: unchangedGeneration}}
-	pending := &pb.PendingCommit{Command: command, Response: c.newResponse(p), OmitsOutputs: p.omitsOutputs}
+	pending := &pb.PendingCommit{Command: command, Response: c.newResponse(p), OmitsOutputs: p.omitsOutputs, ChangesDigest: c.computeKeyedDigest()}
 	pageBytes, err := c.addPendingPaths(pending, c.addDirectoryIDs(p.savedPaths))
 	if err != nil {
 		return nil, err
 	}
 	return c.send(ctx, pending, pageBytes, func() manifest.Tree { return c.savedTree })
+}
+
+// computeKeyedDigest returns pb.PendingCommit.ChangesDigest, or nil for a commit that cannot be replayed to a mount.
+func (c *commit) computeKeyedDigest() []byte {
+	if c.request.GetRequestKey() == "" || c.isTransient {
+		return nil
+	}
+	return c.computeChangesDigest(c.capture)
 }
 
 // finishUnchanged ends a commit that has nothing to write. It has changes only if a merge has resolved them all.
