@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -93,4 +94,18 @@ func TestPutOfAMergeableFileReportsWhatBecameOfIt(t *testing.T) {
 	}
 	_, err = w.getClient(0).Put(t.Context(), w.name, "state.json", strings.NewReader(`{"a": NaN, "c": 1}`), options)
 	require.Contains(t, requireCode(t, err, client.ErrConflict).Message, "JSON")
+}
+
+func TestCheckMergesGitDirectoriesAsACommitDoes(t *testing.T) {
+	requireTools(t, "git")
+	t.Parallel()
+	w := newAgentWorkspace(t, testcluster.GetShared(t, testcluster.Copy), "")
+	const job = "git switch -qc %s; echo %s > src/a; git commit -qam %[2]s"
+	independent, contending := w.mount(0, fmt.Sprintf(job, "second", "own")), w.mount(0, fmt.Sprintf(job, "first", "own"))
+	w.change(fmt.Sprintf(job, "first", "upstream"))
+	_, err := independent.client.Check(t.Context(), independent.Path)
+	require.NoError(t, err)
+	independent.commit(plain)
+	_, err = contending.client.Check(t.Context(), contending.Path)
+	require.Equal(t, listConflictPaths(contending.failCommit(plain, client.ErrConflict)), listConflictPaths(requireCode(t, err, client.ErrConflict)))
 }

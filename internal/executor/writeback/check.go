@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/executor/changeset"
@@ -19,7 +20,7 @@ const reasonChangedHere = "the mount has changed it too"
 // Check returns a head in which no other commit has changed paths, a tracked read or a change of capture. Otherwise it returns their conflict.
 func (l *CommitState) Check(ctx context.Context, capture *snapshot.Capture, paths [][]byte) (*pb.GenerationResponse, error) {
 	c := &commit{CommitState: l, capture: capture}
-	changes, _, _, changesErr := l.findUnsavedChanges(ctx, capture)
+	changes, _, private, changesErr := l.findUnsavedChanges(ctx, capture)
 	l.RecordLinks(capture)
 	named, namedErr := changeset.ResolveRequiredPaths(l.savedTree, capture.Tree, paths)
 	sidecars, sidecarsErr := c.listSidecarScopes(ctx, named)
@@ -37,10 +38,13 @@ func (l *CommitState) Check(ctx context.Context, capture *snapshot.Capture, path
 	}
 	optional := l.findOptionalChanges(capture, changes, moves)
 	c.changes = slices.DeleteFunc(changes, func(listed changeset.ListedChange) bool { return optional.IsDisplaceable(listed.GetPath()) })
-	c.gitGroups = c.findGitGroups()
+	c.gitGroups, c.optional, c.private = c.findGitGroups(), optional, private
 	reasons, isNamed := l.findStaleReads(tracked, head), changeset.NewScopeSet(slices.Concat(named, sidecars))
 	c.addUpstreamConflicts(reasons, head)
 	if err := c.addHistoryConflicts(ctx, reasons, head); err != nil {
+		return nil, err
+	}
+	if err := c.addGitConflicts(ctx, reasons, head); err != nil {
 		return nil, err
 	}
 	for _, upstream := range l.listUpstreamChanges(head) {
@@ -53,7 +57,6 @@ func (l *CommitState) Check(ctx context.Context, capture *snapshot.Capture, path
 }
 
 // addUpstreamConflicts adds the differences of head that refuse c.changes: at a changed path, in its atomic group, below it or above it.
-// A Git directory counts file by file.
 func (c *commit) addUpstreamConflicts(reasons map[string]string, head headTree) {
 	var groupScopes []changeset.Scope
 	isVisited, isRemoved, isParent := map[*pathrules.Group]bool{nil: true}, map[string]bool{}, map[string]bool{"": true}
@@ -74,6 +77,7 @@ func (c *commit) addUpstreamConflicts(reasons map[string]string, head headTree) 
 	for saved, upstream := range c.listUpstreamChanges(head) {
 		own, isChanged := c.changes.Find(saved.Path)
 		switch isSharedDirectory := upstream.Kind == manifest.Directory && upstream.HasSameContent(own.After); {
+		case isChanged && c.isGitChange(own):
 		case isChanged && !isSharedDirectory:
 			reasons[saved.Path] = reasonChangedHere
 		case isInChangedGroup.Covers(upstream):
@@ -110,5 +114,25 @@ func (c *commit) addHistoryConflicts(ctx context.Context, reasons map[string]str
 			reasons[path] = reasonChangedHere
 		}
 	}
+	return err
+}
+
+// addGitConflicts adds what the merge of the changed Git directories with head leaves unresolved.
+func (c *commit) addGitConflicts(ctx context.Context, reasons map[string]string, head headTree) error {
+	if len(c.gitGroups) == 0 || head.generation == uint64(c.GetShownGeneration()) {
+		return nil
+	}
+	loop := &mergeLoop{commit: c, own: c.newMergeMount(c.hidePrivateCheckouts(), c.optional)}
+	defer loop.own.Close()
+	current, err := c.readHead(ctx, loop.listPaths())
+	if err != nil {
+		return err
+	}
+	m := loop.own.NewMerger(pb.MergeMode_MERGE_MODE_NONE, head.Tree, func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
+		return c.readStored(ctx, entry, current.index, nil)
+	})
+	defer m.Close()
+	err = loop.mergeGitGroups(ctx, m, current)
+	maps.Copy(reasons, m.Unresolved)
 	return err
 }

@@ -202,7 +202,8 @@ func listConfirmedScopes(tree manifest.Tree, path string, group *pathrules.Group
 
 // describeFileConflict is the message of newConflictError for a commit without a mount.
 func describeFileConflict(workspace string, baseGeneration uint64, conflicts string) string {
-	return fmt.Sprintf("other commits changed %q after generation %d:\n%sRead the newest generation, and use it as the base.", workspace, baseGeneration, conflicts)
+	return fmt.Sprintf("other commits changed %q after generation %d:\n%sRead the newest generation, and use it as the base.",
+		workspace, baseGeneration, conflicts)
 }
 
 // explainFileCommitError replaces the advice for a mount.
