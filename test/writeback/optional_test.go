@@ -60,12 +60,23 @@ func TestNamedOutputIsMergedAndNotDropped(t *testing.T) {
 
 func TestDatabaseOfAPackageIsSkippedWithItsPackage(t *testing.T) {
 	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		w := newIgnoringWorkspace(t, cluster, "node_modules/ dist/", "mkdir -p node_modules/p dist; echo 1 | tee node_modules/p/index.js node_modules/p/words.db")
-		const upgrade = "echo 2 | tee node_modules/p/index.js node_modules/p/words.db"
+		const paths = " node_modules/p/index.js node_modules/p/words.db .pnpm-store/index.db"
+		const upgrade = "echo 2 | tee" + paths
+		w := newIgnoringWorkspace(t, cluster, "node_modules/ .pnpm-store/ dist/", "mkdir -p node_modules/p .pnpm-store dist; echo 1 | tee"+paths)
 		first, second := w.mount(0, "git switch -qc job; echo 2 > dist/results.db; "+upgrade), w.mount(0, upgrade)
 		first.commit(plain)
 		second.commit(plain)
-		require.Equal(t, "1\n1\n2\n", runShell(t, w.mount(0, "").Path, "cat node_modules/p/index.js node_modules/p/words.db dist/results.db"))
+		require.Equal(t, "1 1 1 2", w.inspectHead("cat"+paths+" dist/results.db"))
+	})
+}
+
+func TestProfileSavesNoRecordOfAnIncrementalBuild(t *testing.T) {
+	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newIgnoringWorkspace(t, cluster, "lib/ '*.tsbuildinfo'", "")
+		const build = "mkdir -p lib; git branch --show-current | tee lib/index.js > tsconfig.tsbuildinfo"
+		w.change(build)
+		w.change("git switch -qc job; " + build)
+		require.Equal(t, "lib/index.js", w.inspectHead("git ls-files --others"), "a record of the first build would describe outputs that are gone")
 	})
 }
 
