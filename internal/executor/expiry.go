@@ -159,21 +159,36 @@ func (s *service) expireMounts(ctx context.Context) {
 	defer workers.Wait()
 	ticker := time.NewTicker(expiryTick)
 	defer ticker.Stop()
-	due := make(chan *mountEntry, mount.MaxCount) // A mount is in it at most once.
-	defer close(due)
-	for range maxConcurrentCheckpoints {
-		workers.Go(func() {
-			for m := range due {
-				s.attemptExpiry(ctx, m)
+	// Each cell has its own workers, so that a stopped one delays no other's mounts.
+	queues := map[*workspaceapi.Service]chan *mountEntry{}
+	defer func() {
+		for _, due := range queues {
+			close(due)
+		}
+	}()
+	enqueue := func(m *mountEntry, cell *workspaceapi.Service) {
+		due := queues[cell]
+		if due == nil {
+			due = make(chan *mountEntry, mount.MaxCount) // A mount is in it at most once.
+			queues[cell] = due
+			for range maxConcurrentCheckpoints {
+				workers.Go(func() {
+					for m := range due {
+						s.attemptExpiry(ctx, m)
+					}
+				})
 			}
-		})
+		}
+		if len(due) < cap(due) && !m.expiry.isRunning.Swap(true) {
+			due <- m
+		}
 	}
 	for {
 		clock := int64(s.mounts.clock.read(true))
 		for _, m := range s.mounts.List() {
 			status, e := m.status.Load(), &m.expiry
-			if status != nil && s.isExpired(e, status.record) && clock >= e.dueClock.Load() && len(due) < cap(due) && !e.isRunning.Swap(true) {
-				due <- m
+			if status != nil && s.isExpired(e, status.record) && clock >= e.dueClock.Load() {
+				enqueue(m, status.cell)
 			}
 		}
 		select {

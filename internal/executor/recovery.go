@@ -275,11 +275,20 @@ func (s *service) recoverView(ctx context.Context, i *instance) error {
 	// A mount that began complete stays so.
 	request = s.addViewOptions(request, i, len(i.record.GetReadDependencies()) > 0 || i.record.GetLazy())
 	if i.view, err = s.fetcher.RecoverView(ctx, request); apierror.HasCode(err, apierror.NotFound) {
-		return apierror.New(apierror.BaseExpired, "the cache lost generation %d and storage has collected it (%v); the changed files are under %q",
-			i.record.GetGeneration(), err, s.mountDirectory)
+		return s.newLostBaseError(i, err)
 	} else if err != nil {
 		return err
 	}
 	i.commitState.SetBase(i.getBase())
 	return nil
+}
+
+// newLostBaseError makes the run's own files readable, and names them.
+func (s *service) newLostBaseError(i *instance, cause error) error {
+	path, err := s.backend.ExposeChanges(i.id, string(i.record.GetDirectory()))
+	advice := fmt.Sprintf("the changed files are under %q: copy them to a new mount, then unmount this one with --discard", path)
+	if err != nil {
+		advice = "its changed files cannot be shown yet: " + err.Error()
+	}
+	return apierror.New(apierror.BaseExpired, "the cache lost generation %d and storage has collected it (%v); %s", i.record.GetGeneration(), cause, advice)
 }

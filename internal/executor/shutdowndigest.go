@@ -12,6 +12,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 // A reboot, or a new mount of its file system, can drop or tear any write of a mount that was not synced, and no metadata shows which.
@@ -25,15 +26,27 @@ import (
 // shutdownDigestTimeout is within the 90 s for which systemd waits after SIGTERM.
 const shutdownDigestTimeout = time.Minute
 
-// computeContentDigest covers the excluded paths too.
-func computeContentDigest(ctx context.Context, i *instance) ([]byte, error) {
+// captureContent covers the excluded paths too.
+func captureContent(ctx context.Context, i *instance) (manifest.Tree, error) {
 	capture, err := i.snapshot.Capture(ctx, snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: true})
 	if err != nil {
-		return nil, err
+		return manifest.Tree{}, err
 	}
 	defer capture.Close()
-	digest := capture.Tree.PlainDigest()
-	return digest[:], nil
+	return capture.Tree, nil
+}
+
+// computeContentDigest leaves out the times of the changed files of tree: Btrfs shows that of a refused write, and never stores it.
+func computeContentDigest(base, tree manifest.Tree) []byte {
+	var changedFiles []manifest.Entry
+	for _, entry := range manifest.Diff(base, tree) {
+		if entry.Kind == manifest.File {
+			entry.ModifiedNanos = 0
+			changedFiles = append(changedFiles, entry)
+		}
+	}
+	digest := tree.Apply(changedFiles).PlainDigest()
+	return digest[:]
 }
 
 // storeShutdownDigests follows the last call. Closing the backend then syncs the mounts.
@@ -53,7 +66,7 @@ func (s *service) storeShutdownDigests() {
 	_ = group.Wait() // The functions return nil.
 }
 
-func (s *service) storeShutdownDigest(ctx context.Context, m *mountEntry) (err error) {
+func (s *service) storeShutdownDigest(ctx context.Context, m *mountEntry) error {
 	if err := m.acquire(ctx); err != nil {
 		return err
 	}
@@ -61,10 +74,12 @@ func (s *service) storeShutdownDigest(ctx context.Context, m *mountEntry) (err e
 	if m.IsRemoved() || m.instance == nil || m.snapshot == nil || m.record.GetReadOnly() || m.getFence().Has(apierror.BaseDamaged) {
 		return nil
 	}
-	record := proto.CloneOf(m.record)
-	if record.ShutdownDigest, err = computeContentDigest(ctx, m.instance); err != nil {
+	tree, err := captureContent(ctx, m.instance)
+	if err != nil {
 		return err
 	}
+	record := proto.CloneOf(m.record)
+	record.ShutdownDigest = computeContentDigest(m.view.Tree(), tree)
 	return s.replaceRecord(m.instance, record)
 }
 
@@ -93,9 +108,11 @@ func hasShutdownDigest(ctx context.Context, i *instance) bool {
 	if len(i.record.GetShutdownDigest()) == 0 {
 		return false
 	}
-	digest, err := computeContentDigest(ctx, i)
+	tree, err := captureContent(ctx, i)
 	if err != nil {
 		slog.Warn("cannot read a mount after a reboot", "directory", string(i.record.GetDirectory()), "error", err)
+		return false
 	}
-	return bytes.Equal(digest, i.record.GetShutdownDigest())
+	stored, digestWithTimes := i.record.GetShutdownDigest(), tree.PlainDigest() // Release 6d97976 stored the latter.
+	return bytes.Equal(stored, computeContentDigest(i.view.Tree(), tree)) || bytes.Equal(stored, digestWithTimes[:])
 }

@@ -2,7 +2,9 @@ package fault
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -95,4 +97,44 @@ func TestFailedWritebackOfThePoolIsNeverCommitted(t *testing.T) {
 	}
 	require.ErrorIs(t, executor.Client.Unmount(t.Context(), mount.Path, client.UnmountOptions{}), client.ErrBaseDamaged)
 	require.NoError(t, executor.Client.Unmount(t.Context(), mount.Path, client.UnmountOptions{Discard: true}))
+}
+
+// loseOverwrite creates a file at path, and makes the disk fail the writeback of its next content, and no other write of the pool. No syncfs sees the error.
+func loseOverwrite(t *testing.T, executor *node, d *disk, path string) {
+	block := make([]byte, 4096)
+	rand.Read(block)
+	require.NoError(t, os.WriteFile(path, block, 0o644))
+	testcluster.RunTool(t, "sync", "--file-system", path)
+	executor.Pause()
+	defer executor.Resume()
+	images, err := filepath.Glob(executor.DataDirectory + "/mounts/overlay/pool/*")
+	require.NoError(t, err)
+	content, err := os.ReadFile(images[0])
+	require.NoError(t, err)
+	blockRange := []string{"--offset", fmt.Sprint(bytes.Index(content, block)), "--length", "4096", images[0]}
+	testcluster.RunTool(t, "fallocate", append(blockRange, "--punch-hole")...)
+	d.syncFiles() // ext4 reuses the blocks only after a journal commit.
+	heal := d.fillUp()
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.Write(make([]byte, len(block)))
+	require.NoError(t, err)
+	require.Error(t, file.Sync())
+	heal()
+	testcluster.RunTool(t, "fallocate", blockRange...)
+}
+
+// The kill keeps the executor from syncing the pool, and makes it forget its last sync, as 10 s do.
+func TestWritebackErrorOfThePoolBelongsToTheMountsThatWereOpen(t *testing.T) {
+	cluster, executor, d := startOnSmallDisk(t, testcluster.Overlay)
+	earlier := cluster.Mount(executor, "ws", client.MountOptions{})
+	loseOverwrite(t, executor, d, earlier.Path+"/lost")
+	executor.Kill()
+	executor.Restart()
+	later := cluster.Mount(executor, "ws", client.MountOptions{})
+	require.NoError(t, os.Symlink("target", later.Path+"/link")) // A link takes a syncfs.
+	requireCommit(t, executor, later)
+	_, err := executor.Client.Commit(t.Context(), earlier.Path, client.CommitOptions{})
+	require.ErrorIs(t, err, client.ErrBaseDamaged)
 }

@@ -47,3 +47,27 @@ func TestMountThatWasSyncedWhilePendingSurvivesAPowerLoss(t *testing.T) {
 		})
 	}
 }
+
+// The pool has no other user, so it is unmounted with the executor.
+func TestMountThatWasKilledBeforeItsAttachmentIsNotFenced(t *testing.T) {
+	cluster, executor, _ := startOnSmallDisk(t, testcluster.Overlay)
+	path, options := cluster.NewPath(), client.MountOptions{RequestID: "key"}
+	point := executor.BlockAt("overlay.before-move")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	first := exec.CommandContext(ctx, cluster.Binary, "--socket", executor.Socket, "mount", "ws", path, "--request-id", options.RequestID)
+	require.NoError(t, first.Start())
+	point.WaitForHits(1)
+	executor.Kill()
+	cancel()
+	require.Error(t, first.Wait())
+	point.Disable()
+	testcluster.WaitUntil(t, "the pool is unmounted", func() bool {
+		return testcluster.RunTool(t, "sh", "-c", `losetup --associated "$0"/mounts/overlay/pool/*`, executor.DataDirectory) == ""
+	})
+	executor.Restart()
+	mount, err := executor.Client.Mount(t.Context(), "ws", path, options)
+	require.NoError(t, err)
+	testcluster.RunTool(t, "touch", path+"/result")
+	requireCommit(t, executor, mount)
+}

@@ -278,7 +278,7 @@ func TestCopyBackendRefusesASizeLimit(t *testing.T) {
 	require.Zero(t, cluster.Mount(executor, "ws", client.MountOptions{}).SizeLimit)
 }
 
-// The writes are accepted, and fail in the background.
+// The writes are accepted, and fail in the background. No executor runs between that and the reboot, so only the reboot's fence is left.
 func TestLostWritesAreDetectedAfterAReboot(t *testing.T) {
 	for _, isOrderly := range []bool{true, false} {
 		t.Run(fmt.Sprint("orderly=", isOrderly), func(t *testing.T) {
@@ -302,7 +302,21 @@ func TestLostWritesAreDetectedAfterAReboot(t *testing.T) {
 			}
 			_, err := executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
 			require.ErrorIs(t, err, client.ErrBaseDamaged)
+			require.ErrorContains(t, err, "its machine or file system has restarted")
 			require.NoError(t, executor.Client.Unmount(t.Context(), mount.Path, client.UnmountOptions{Discard: true}))
 		})
 	}
+}
+
+func TestLostWriteThatTheExecutorSawOutlastsAReboot(t *testing.T) {
+	cluster, executor, d := startOnSmallDisk(t, testcluster.Overlay)
+	mount := cluster.Mount(executor, "ws", client.MountOptions{})
+	loseOverwrite(t, executor, d, mount.Path+"/lost")
+	executor.Stop()
+	require.NoError(t, unix.Unmount(mount.Path, unix.MNT_DETACH))
+	d.restorePower()
+	executor.Restart()
+	_, err := executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{AcceptTornFiles: true})
+	require.ErrorIs(t, err, client.ErrBaseDamaged)
+	require.ErrorContains(t, err, "writes to the mount were lost")
 }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -191,10 +192,22 @@ func Init(ctx context.Context, config Config) (*Cluster, error) {
 	cluster.replaceFlags(Gateway, &cluster.GatewayFlags, config.GatewayFlags)
 	cluster.replaceFlags(identity.Storage, &cluster.StorageFlags, config.StorageFlags)
 	cluster.replaceFlags(identity.Executor, &cluster.ExecutorFlags, config.ExecutorFlags)
+	headroomBytes, err := computePoolHeadroom(directory, executorCount)
+	if err != nil {
+		return nil, err
+	}
 	for _, node := range cluster.Nodes {
-		node.Argv[0], node.KillOnExit, node.hasSparsePool = binary, config.KillOnExit, executorCount > DefaultNodeCount
+		node.Argv[0], node.KillOnExit, node.poolHeadroomBytes = binary, config.KillOnExit, headroomBytes
 	}
 	return cluster, cluster.Save()
+}
+
+// computePoolHeadroom divides a sixteenth of the free space, which one executor would allocate, among those that share the disk of directory.
+func computePoolHeadroom(directory string, executorCount int) (int64, error) {
+	const divisor, minBytes, maxBytes = 16, 256 << 20, 16 << 30
+	var status syscall.Statfs_t
+	err := syscall.Statfs(directory, &status)
+	return min(max(int64(status.Bavail)*status.Bsize/divisor/int64(max(executorCount, 1)), minBytes), maxBytes), os.NewSyscallError("statfs", err)
 }
 
 // resolvePath returns path as the kernel's mount table would show it.

@@ -55,8 +55,8 @@ type Node struct {
 
 	// Environment is added to the environment of the processes that Start creates.
 	Environment []string `json:"-"`
-	// hasSparsePool is the default of --sparse-pool. It is passed in the environment, which earlier releases ignore.
-	hasSparsePool bool
+	// poolHeadroomBytes is the default of --pool-headroom. It is passed in the environment, which earlier releases ignore.
+	poolHeadroomBytes int64
 	// KillOnExit makes those processes die with this one.
 	KillOnExit bool `json:"-"`
 	// child is the process that Start created, until it exits.
@@ -116,7 +116,7 @@ func (n *Node) Start() error {
 	defer logFile.Close()
 	command := exec.Command(n.Argv[0], n.Argv[1:]...)
 	command.Dir, command.Stdout, command.Stderr = "/", logFile, logFile
-	command.Env = slices.Concat([]string{fmt.Sprint("SNAPWS_SPARSE_POOL=", n.hasSparsePool)}, os.Environ(), n.Environment)
+	command.Env = slices.Concat([]string{fmt.Sprint("SNAPWS_POOL_HEADROOM=", n.poolHeadroomBytes)}, os.Environ(), n.Environment)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if n.KillOnExit {
 		command.SysProcAttr.Pdeathsig = syscall.SIGKILL

@@ -42,6 +42,9 @@ const (
 	segmentFileCount, maxFileCount = 2, 4
 )
 
+// errDescriptorsTruncated means that the receiver is at its limit of open files. The connection still works.
+var errDescriptorsTruncated = errors.New("the descriptors of a packet were truncated")
+
 // ID names a segment or an instance of the server.
 type ID = id.Segment
 
@@ -177,8 +180,10 @@ func (c *connection) readMessage(message proto.Message, requestFlags int) (files
 	switch {
 	case length == 0:
 		err = io.EOF
-	case flags&(unix.MSG_TRUNC|unix.MSG_CTRUNC) != 0:
-		err = errors.New("a packet or its descriptors were truncated")
+	case flags&unix.MSG_TRUNC != 0:
+		err = errors.New("a packet was truncated")
+	case flags&unix.MSG_CTRUNC != 0:
+		err = errDescriptorsTruncated
 	}
 	if err = errors.Join(err, proto.Unmarshal(c.buffer[:length], message)); err != nil {
 		closeFiles(files)

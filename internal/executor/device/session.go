@@ -124,6 +124,8 @@ func (s *Session) receiveEvents() {
 		if closeFiles(files); err == nil {
 			s.handleEvent(&event)
 			continue
+		} else if errors.Is(err, errDescriptorsTruncated) {
+			continue // Only the event for a complete segment has one, and Client.SwitchFiles has it repeated.
 		}
 		if s.close(); errors.Is(err, net.ErrClosed) {
 			return

@@ -29,7 +29,7 @@ type Sharing string
 // The values of Sharing. The zero value is ShareNamespace.
 const (
 	ShareNone Sharing = "none"
-	// ShareNamespace selects the workspaces whose names are equal up to the first slash. A name without one has no namespace.
+	// ShareNamespace selects the workspaces whose names are equal up to the last slash, so that a token's prefix covers all or none of them.
 	ShareNamespace Sharing = "namespace"
 	ShareAll       Sharing = "all"
 )
@@ -40,14 +40,13 @@ var sharedBytes = metrics.Factory.NewCounter(prometheus.CounterOpts{
 
 // getScope returns a key that is equal for the workspaces that may share, or "" if name shares with none.
 func (s Sharing) getScope(name string) string {
-	namespace, _, hasNamespace := strings.Cut(name, "/")
-	switch {
-	case s == ShareAll:
+	switch s {
+	case ShareAll:
 		return "/"
-	case s == ShareNone || !hasNamespace:
+	case ShareNone:
 		return ""
 	}
-	return namespace
+	return name[:strings.LastIndexByte(name, '/')+1]
 }
 
 // localSource is a workspace that was opened since the Fetcher's start.

@@ -26,7 +26,9 @@ func TestDownloadCopiesOnlyFromWorkspacesOfItsScope(t *testing.T) {
 		firstName, secondName string
 		isShared              bool
 	}{
-		{"", "acme/a", "acme/users/b", true},
+		{"", "acme/users/a", "acme/users/b", true},
+		{"", "acme/a", "acme/users/b", false},
+		{"", "acme/users/7/a", "acme/users/8/a", false},
 		{ShareNamespace, "acme/a", "other/a", false},
 		{ShareNamespace, "acme/a", "acme", false},
 		{ShareNamespace, "a", "b", false},

@@ -69,25 +69,28 @@ const entryMetadataBytes = 1 << 10
 // TransientBytesPerEntry bounds what the pool's quota counts for a new entry until the next transaction commit, beyond its data.
 const TransientBytesPerEntry = 128 << 10
 
-// countMovedEntries returns an upper bound: each move removes one path of base, and adds one.
-func countMovedEntries(base, tree manifest.Tree) int64 {
-	var removedCount, addedCount int64
+// countExemptEntries returns the entries that only get another time, which a rebase gives to the files that it brings in,
+// and an upper bound of the moved ones: each move removes one path of base, and adds one.
+func countExemptEntries(base, tree manifest.Tree) int64 {
+	var removedCount, addedCount, touchedCount int64
 	for before, after := range manifest.Diff(base, tree) {
 		if !after.Exists() {
 			removedCount++
 		} else if !before.Exists() {
 			addedCount++
+		} else if before.HasSameContent(after) {
+			touchedCount++
 		}
 	}
-	return min(removedCount, addedCount)
+	return touchedCount + min(removedCount, addedCount)
 }
 
-// CountMovedBytes returns the metadata of moved entries, and the blocks of the files of changes that are moved files of base,
+// CountMovedBytes returns the metadata of moved and touched entries, and the blocks of the files of changes that are moved files of base,
 // or were exempt in the previous mount. inherited is the part of exempt that base does not account for.
 func CountMovedBytes(base manifest.Tree, changes []manifest.Entry, exempt ExemptFiles) (byteCount int64, inherited ExemptFiles) {
 	inherited = ExemptFiles{}
 	tree := base.Apply(changes)
-	byteCount = countMovedEntries(base, tree) * entryMetadataBytes
+	byteCount = countExemptEntries(base, tree) * entryMetadataBytes
 	for key, group := range groupChangesByContent(base, tree) {
 		count := min(max(group.removedCount, exempt[key]), int64(len(group.addedPaths)))
 		if count > group.removedCount {

@@ -124,6 +124,8 @@ type Backend interface {
 	Recover(ctx context.Context, spec Spec) (Mount, error)
 	// BlockTarget makes every access to target fail, if a mount of an earlier process has left an empty directory there. Recover and Discard undo it.
 	BlockTarget(mountID id.Mount, target string)
+	// ExposeChanges returns the path of a directory with the files that the run wrote, for a mount whose base is lost. Discard removes it.
+	ExposeChanges(mountID id.Mount, target string) (string, error)
 	// RemoveUnrecovered removes the mounts of earlier processes for which keep
 	// returns false. It spares and logs those that may hold changes.
 	RemoveUnrecovered(keep func(id.Mount) bool) error

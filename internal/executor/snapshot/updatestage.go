@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -79,7 +80,7 @@ func (u *Updater) Stage(ctx context.Context, update Update) (*pb.UpdateJournal, 
 	s.layer, _ = NewLayer(s.From, s.To)
 	s.addDirectory(manifest.Entry{Kind: manifest.Directory, Mode: root.Mode & manifest.ModeMask})
 	u.journal = &pb.UpdateJournal{Steps: s.steps}
-	if err := s.Capture.checkStepsPermitted(s.steps); err != nil {
+	if err := cmp.Or(s.Capture.checkStepsPermitted(s.steps), u.checkMutable(s.Capture, s.From)); err != nil {
 		return nil, err
 	}
 	if err := u.setExemptBytes(s.ExemptBytes + s.stagedBytes + u.getWorkingBytes()); err != nil {
@@ -142,7 +143,7 @@ func (s *stager) addDirectory(directory manifest.Entry) {
 	}
 	if hasOtherNames && directory.ModifiedNanos <= before.ModifiedNanos {
 		s.steps[position].Entry.ModifiedNs = time.Now().UnixNano()
-	} else if !isChanged {
+	} else if isSearchable := directory.Mode&0o100 != 0; !isChanged && isSearchable { // The step lets an executor without root search it.
 		s.steps = slices.Delete(s.steps, position, position+1)
 	}
 }

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 
@@ -21,6 +22,33 @@ func (u *Updater) listVanishing(tree manifest.Tree) (entries []manifest.Entry) {
 		}
 	}
 	return entries
+}
+
+// checkMutable refuses an update that must change an immutable or append-only entry of tree, which would fail after its first steps.
+func (u *Updater) checkMutable(capture *Capture, tree manifest.Tree) error {
+	entries := u.listVanishing(tree)
+	for _, step := range u.journal.GetSteps() {
+		entries = append(entries, manifest.Entry{Path: string(step.GetEntry().GetPath())})
+	}
+	for _, entry := range entries {
+		if u.site.Upper >= 0 && entry.Path != "" && capture.root.findDescendant(entry.Path) == nil {
+			continue // EROFS reports every file as immutable.
+		}
+		descriptor, err := openAt(u.site.Root, cmp.Or(entry.Path, "."), unix.O_PATH|unix.O_NOFOLLOW, unix.RESOLVE_NO_XDEV)
+		if usage.IsResourceError(err) {
+			return NewPathError("open", entry.Path, err)
+		} else if err != nil {
+			continue // It is new, or only root could have set its attributes.
+		}
+		var stat unix.Statx_t
+		err = unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, 0, &stat)
+		if unix.Close(descriptor); err != nil {
+			return NewPathError("examine", entry.Path, err)
+		} else if stat.Attributes&(unix.STATX_ATTR_IMMUTABLE|unix.STATX_ATTR_APPEND) != 0 {
+			return apierror.New(apierror.PermissionDenied, "the live rebase must change %q, which is immutable or append-only: run `chattr -ia` on it", entry.Path)
+		}
+	}
+	return nil
 }
 
 // CheckDirectoriesUnused returns busy if any process of the machine uses a directory of tree that would vanish.

@@ -80,6 +80,13 @@ func TestLayerOfAnotherOverlayIsBusy(t *testing.T) {
 	})
 }
 
+func TestCopyIsBusyAsALayerWithAnIndirectPath(t *testing.T) {
+	requireMountNamespaces(t)
+	f := newFixture(t, variantCopy)
+	checkBusyWhileLayer(f, "cd $OTHER; mount -t overlay -o lowerdir=$EMPTY:../runs/${TARGET##*/}/d overlay $OTHER")
+	checkBusyWhileLayer(f, "ln -s $TARGET $OTHER.link; mount -t overlay -o lowerdir=$EMPTY:$OTHER.link/d overlay $OTHER")
+}
+
 // Neither a path nor a copy of the mount shows this use.
 func TestOverlayIsBusyAsALayerWithARelativePath(t *testing.T) {
 	requireMountNamespaces(t)

@@ -58,6 +58,8 @@ type record struct {
 	IsTargetCreated bool     `json:"target_created,omitempty"`
 	// Covered is the mount point, unless IsTargetCreated.
 	Covered snapshot.CoveredDirectory `json:"covered,omitzero"`
+	// UnattachedIn is Backend.attachment from just before the first overlay is attached until just after. No run can have written meanwhile.
+	UnattachedIn string `json:"unattached_in,omitempty"`
 	// Device is that of the last overlay.
 	Device bootDevice `json:"device,omitzero"`
 	snapshot.AttachmentRecord
@@ -95,6 +97,8 @@ func (b *background) closeOverlay(descriptor int) {
 type Backend struct {
 	state  *statedir.Directory
 	bootID string
+	// attachment is the snapshot.GetAttachment of the data directory.
+	attachment string
 	// mountsPath is the parent of the private directories.
 	mountsPath string
 	// safeMounts is mountsPath on a nodev mount, so that a capture cannot be made to open a device.
@@ -148,6 +152,7 @@ func Open(directory string, options Options) (*Backend, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%w: %w", ErrUnsupported, err), b.Close())
 	}
+	b.attachment = snapshot.GetAttachment(bootID, b.safeMounts)
 	switchErr := checkLoopSwitch(directory)
 	if b.layers.switchesVirtualFiles = switchErr == nil && failpoint.Override("overlay.switches-files", 1) == 1; switchErr != nil {
 		slog.Info("loop devices cannot switch their files", "cause", switchErr)
@@ -312,6 +317,7 @@ func (b *Backend) Recover(_ context.Context, spec snapshot.Spec) (snapshot.Mount
 	if !b.hasState(spec.ID) {
 		return nil, statedir.NewUnknownMountError(spec.ID)
 	}
+	b.hideChanges(spec.ID)
 	target, err := snapshot.OpenTarget(spec.Target, spec.Caller, true)
 	if err != nil {
 		return nil, statedir.NewRecoveryError(spec.Target, err)
@@ -358,6 +364,7 @@ func (b *Backend) Discard(mountID id.Mount, path string) error {
 		stored, _ := b.readRecord(mountID)
 		stored.releaseMountPoint(target)
 	}
+	b.hideChanges(mountID)
 	if err := b.state.Remove(mountID); err != nil {
 		return err
 	}

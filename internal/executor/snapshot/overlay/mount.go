@@ -92,7 +92,7 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 	if failpoint.Reach("overlay.publish"); replaced != nil {
 		err = replaced.end(ctx, nil, spec.CheckReplaced, func() error { return m.replace(replaced, overlay, directory) })
 	} else {
-		m.record.IsPending = false
+		m.record.IsPending, m.record.UnattachedIn = false, m.backend.attachment
 		// Recovery deletes a pending mount, so the record must be durable before the mount is acknowledged.
 		err = m.attach(spec.Caller, overlay, directory, true)
 	}
@@ -129,10 +129,21 @@ func (m *mount) attach(caller snapshot.Credentials, overlay, directory int, sync
 	}
 	if err == nil {
 		snapshot.SetCoveredMode(mountPoint)
+		m.markAttached(directory)
 	} else if isCreated {
 		m.target.RemoveDirectory()
 	}
 	return err
+}
+
+// markAttached needs no sync: the power loss that drops this write also ends the attachment that the record names.
+func (m *mount) markAttached(directory int) {
+	if m.record.UnattachedIn != "" {
+		m.record.UnattachedIn = ""
+		if err := writeRecord(directory, m.record); err != nil {
+			slog.Warn("cannot record that a mount is attached", "path", m.target.Path, "error", err)
+		}
+	}
 }
 
 // moveOnto attaches overlay at name in parent, or at parent itself if name is empty. That cannot be undone, so an error means that it did not happen.
@@ -230,6 +241,11 @@ func (m *mount) resume(spec snapshot.Spec) (err error) {
 	if err := m.openUpper(spec, false); err != nil {
 		return err
 	}
+	directory, err := unix.Open(m.backend.state.GetPath(m.id), unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("open the private directory", err)
+	}
+	defer unix.Close(directory)
 	device, birth, err := statRoot(m.target.Parent, m.target.Name)
 	inherited, isAttached := m.backend.inherited[m.id]
 	if isAttached && (err != nil || device != inherited.device) {
@@ -251,7 +267,7 @@ func (m *mount) resume(spec snapshot.Spec) (err error) {
 		if err := m.adoptTarget(); err != nil {
 			return err
 		}
-		if !spec.HasDeadLower {
+		if m.markAttached(directory); !spec.HasDeadLower {
 			return m.setExemptBytes(spec.ExemptBytes)
 		}
 		// The FUSE server died with the earlier process. As far as possible, keep the old overlay off the upper directory.
@@ -260,11 +276,6 @@ func (m *mount) resume(spec snapshot.Spec) (err error) {
 	} else if err := m.checkLostOverlay(); err != nil {
 		return err
 	}
-	directory, err := unix.Open(m.backend.state.GetPath(m.id), unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return os.NewSyscallError("open the private directory", err)
-	}
-	defer unix.Close(directory)
 	if m.store != nil {
 		if err := m.store.PrepareRemount(); err != nil {
 			return err

@@ -181,13 +181,14 @@ func (m *mount) GetAttachments() (initial, current string) {
 	return m.record.GetInitialAttachment(m.backend.state.GetPath(m.id)), snapshot.GetAttachment(m.backend.bootID, m.upper)
 }
 
-// recordAttachment updates m.record, which attach stores. If an earlier release stored none, only a surviving overlay rules out a reboot.
+// recordAttachment updates m.record, which attach stores. If an earlier release stored none, only a surviving overlay
+// or a volume that was always unmounted in order rules out a power loss.
 func (m *mount) recordAttachment(isNew bool) {
-	_, isMounted := m.backend.inherited[m.id]
-	if v, isVolume := m.store.(*volume.Volume); isVolume && v.WasReplayed() {
-		isMounted = false
+	_, isIntact := m.backend.inherited[m.id]
+	if v, isVolume := m.store.(*volume.Volume); isVolume {
+		isIntact = !v.WasReplayed()
 	}
-	if isNew || isMounted && m.record.Attachment == "" {
+	if isNew || m.record.UnattachedIn == m.backend.attachment || isIntact && m.record.Attachment == "" {
 		m.record.Attachment = snapshot.GetAttachment(m.backend.bootID, m.upper)
 	} else if m.record.Attachment == "" {
 		m.record.Attachment = "unknown"

@@ -247,3 +247,6 @@ func (b *Backend) Close() error {
 	b.state.Close()
 	return nil
 }
+
+// ExposeChanges implements snapshot.Backend. A copy needs no base to be read.
+func (*Backend) ExposeChanges(_ id.Mount, target string) (string, error) { return target, nil }

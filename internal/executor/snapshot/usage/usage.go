@@ -89,7 +89,7 @@ func CheckChild(parent int, path string, isNameUnique bool) error {
 		isOwnCover := func(n *namespace, mount *mountinfo.Info) bool {
 			return !strings.HasPrefix(mount.Options, "rw") && (n.locateMountPoint(mount) == directory || n.isMountedInChrootAt(mount, path))
 		}
-		if err := cmp.Or(checkBindMounts(namespaces, directory, path, isOwnCover), checkLayers(namespaces, path)); err != nil {
+		if err := cmp.Or(checkBindMounts(namespaces, directory, path, isOwnCover), checkLayers(namespaces, path), checkIndirectLayers(namespaces, path)); err != nil {
 			return err
 		}
 		for index, n := range namespaces {

@@ -22,6 +22,8 @@ import (
 
 const (
 	blockSize = 4096
+	// replayAttribute marks an image whose journal was replayed.
+	replayAttribute = "trusted.snapws.replay"
 	// runsName is the parent of the mount's directory.
 	runsName = "runs"
 	// reservedInodeCount files are deleted after a reboot, because overlayfs needs inodes to mount.
@@ -64,6 +66,9 @@ func (v *Volume) attach() error {
 	}
 	defer device.Close()
 	v.devicePath, v.wasMounted = device.Name(), wasAttached
+	if err := v.recordReplay(device); err != nil {
+		return err
+	}
 	if v.mount, err = v.CreateMount(); err != nil {
 		return err
 	}
@@ -74,6 +79,16 @@ func (v *Volume) attach() error {
 	v.hadErrors = state[0]&errorState != 0
 	v.root, err = unix.Openat(v.mount, ".", unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	return os.NewSyscallError("open the root of a volume", err)
+}
+
+// recordReplay precedes the mount, after which an orderly unmount would erase the superblock's flag.
+func (v *Volume) recordReplay(device *os.File) error {
+	const featuresOffset, recoveryFeature = 1024 + 0x60, 4 // s_feature_incompat and EXT4_FEATURE_INCOMPAT_RECOVER
+	var features [1]byte
+	if _, err := device.ReadAt(features[:], featuresOffset); err != nil || v.wasMounted || features[0]&recoveryFeature == 0 {
+		return err
+	}
+	return os.NewSyscallError("set attribute "+replayAttribute, errors.Join(unix.Fsetxattr(int(v.image.Fd()), replayAttribute, nil, 0), v.image.Sync()))
 }
 
 // CreateMount returns another detached mount of the volume. A failed write of data aborts its journal.
@@ -99,9 +114,9 @@ func (v *Volume) OpenDirectory() (int, error) {
 // WasMounted reports whether Open found the file system in use.
 func (v *Volume) WasMounted() bool { return v.wasMounted }
 
-// WasReplayed is false unless an earlier release may have recorded that it replayed the volume's journal.
+// WasReplayed is false unless a mount of the volume may have followed an unclean shutdown.
 func (v *Volume) WasReplayed() bool {
-	_, err := unix.Fgetxattr(int(v.image.Fd()), "trusted.snapws.replay", nil)
+	_, err := unix.Fgetxattr(int(v.image.Fd()), replayAttribute, nil)
 	return !errors.Is(err, unix.ENODATA)
 }
 
