@@ -17,11 +17,12 @@ import (
 	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 const (
-	// maxConcurrentCheckpoints bounds the checkpoints of one drain, and separately the mounts that are expiring.
+	// maxConcurrentCheckpoints bounds, for each cell, the checkpoints of one drain, and separately the mounts that are expiring.
 	maxConcurrentCheckpoints = 16
 	// A drain tries a mount this often while its run keeps writing.
 	maxCheckpointAttempts   = 5
@@ -88,15 +89,29 @@ func (s *service) CheckpointMounts(ctx context.Context, request *pb.CheckpointMo
 	}
 	mounts := s.mounts.List()
 	results := make([]*pb.MountCheckpoint, len(mounts))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentCheckpoints)
+	indexesByCell := map[*workspaceapi.Service][]int{} // Each cell has its own workers, so that a stopped one delays no other's mounts.
 	for index, m := range mounts {
-		group.Go(func() error {
-			results[index] = s.checkpointForDrain(ctx, m, time.Duration(request.GetTtlNs()))
-			return nil
+		var cell *workspaceapi.Service
+		if status := m.status.Load(); status != nil {
+			cell = status.cell
+		}
+		indexesByCell[cell] = append(indexesByCell[cell], index)
+	}
+	var cells errgroup.Group
+	for _, indexes := range indexesByCell {
+		cells.Go(func() error {
+			var group errgroup.Group
+			group.SetLimit(maxConcurrentCheckpoints)
+			for _, index := range indexes {
+				group.Go(func() error {
+					results[index] = s.checkpointForDrain(ctx, mounts[index], time.Duration(request.GetTtlNs()))
+					return nil
+				})
+			}
+			return group.Wait()
 		})
 	}
-	response, err := &pb.CheckpointMountsResponse{}, group.Wait()
+	response, err := &pb.CheckpointMountsResponse{}, cells.Wait()
 	for _, result := range results {
 		if result != nil {
 			response.Mounts = append(response.Mounts, result)
@@ -107,6 +122,7 @@ func (s *service) CheckpointMounts(ctx context.Context, request *pb.CheckpointMo
 
 // checkpointForDrain returns nil for a mount that has ended or has no unsaved work.
 func (s *service) checkpointForDrain(ctx context.Context, m *mountEntry, ttl time.Duration) *pb.MountCheckpoint {
+	_ = failpoint.Inject(ctx, "drain.before-checkpoint", m.Directory) // A test only delays it.
 	attempt := func() (*pb.CheckpointResponse, error) {
 		if err := m.acquire(ctx); err != nil {
 			return nil, err

@@ -78,6 +78,18 @@ func TestLaterForkMerges(t *testing.T) {
 			requireMerge(w, fork, savePaths(".git"))
 			require.Equal(w.t, "0\n1\n", w.readHead()["stamp"])
 		},
+		"private checkout after a merge that moved the branch": func(w, fork *workspace) {
+			w.configure(client.ConfigurationUpdate{GitCheckout: "private"})
+			fork.change("echo 1 > stamp; git commit -qam 1; git branch fix")
+			requireMerge(w, fork, plain)
+			for _, content := range []string{"2", "3"} {
+				fork.change("git switch -q fix; echo " + content + " > stamp; git commit -qam Fix")
+				failMerge(w, fork, plain, client.ErrInvalidArgument)
+				fork.change("git switch -q main")
+				requireMerge(w, fork, plain)
+				require.Equal(w.t, "1 "+content, w.inspectHead("cat stamp; git status -s; git show fix:stamp"))
+			}
+		},
 		"excluded path that the source has too": func(w, fork *workspace) {
 			fork.change("echo 1 > .env")
 			requireMerge(w, fork, plain)

@@ -236,3 +236,12 @@ func TestPathsToSaveAreUnsavedWorkAfterAFailure(t *testing.T) {
 		require.Equal(t, files{"input": "2\n", "dist/model": "1\n"}, w.readHead())
 	})
 }
+
+func TestEveryYieldedTimeIsListed(t *testing.T) {
+	testcluster.RequireIntegration(t)
+	t.Parallel()
+	w := newWorkspace(t, testcluster.GetShared(t, testcluster.Copy), "seq 1100 | xargs touch")
+	r := w.mount(0, "touch -d @5 *")
+	w.change("seq 1050 | xargs truncate -s 1")
+	require.Len(t, r.commit(plain).Skipped, 1050)
+}

@@ -165,7 +165,9 @@ func (c *commit) saveChanges(ctx context.Context) (response *pb.CommitResponse, 
 	} else {
 		response, err = c.mergeUntilAccepted(ctx)
 	}
-	if apierror.HasCode(err, apierror.Conflict) {
+	if err == nil && !response.GetReplayed() {
+		c.addUnlistedTimes(ctx, response)
+	} else if apierror.HasCode(err, apierror.Conflict) {
 		l.conflictGlobs.recordConflicts(l.workspaceID.Bytes(), apierror.From(err).Conflicts, c.scopes)
 	}
 	return response, c.annotateMoveConflict(err)

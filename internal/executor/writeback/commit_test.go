@@ -12,6 +12,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/merge"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -124,4 +125,12 @@ func TestFinalCheckRejectsAChangeThatAFilterDropped(t *testing.T) {
 	loop.changes = nil
 	_, err = loop.finishUnchanged(t.Context(), loop.newVerbatimProposal())
 	require.ErrorContains(t, err, `"a" is neither saved nor reported`)
+}
+
+func TestReplacedDirectoriesBeyondTheLimitBecomeTheirParents(t *testing.T) {
+	require.Equal(t, state.MaxPreconditions, maxPreconditionCount)
+	directories := strings.Fields("a b/c b/d/e b/d/f")
+	for maxCount, expected := range map[int]string{4: "a b/c b/d/e b/d/f", 3: "a b/c b/d", 2: "a b", 1: "a b"} {
+		require.Equal(t, expected, strings.Join(coarsenDirectories(directories, maxCount), " "))
+	}
 }

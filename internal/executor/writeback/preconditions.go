@@ -17,6 +17,9 @@ import (
 )
 
 const (
+	// maxPreconditionCount is storage's limit for one commit.
+	maxPreconditionCount = 8192
+
 	reasonRequired = "required to be unchanged"
 	// reasonGit is that of the only preconditions which a merge may renew.
 	reasonGit = "in a Git directory"
@@ -57,7 +60,7 @@ func (c *commit) addPreconditions(ctx context.Context) error {
 		}
 		c.preconditions = append(c.preconditions, precondition)
 	}
-	for _, directory := range c.replacedDirectories {
+	for _, directory := range coarsenDirectories(c.replacedDirectories, maxPreconditionCount-len(c.preconditions)-c.countOtherPreconditions()) {
 		base := c.GetShownGeneration()
 		if c.savedTree.Get(directory).Kind != manifest.Directory {
 			base = c.getBaseGeneration(directory) // The commit that deleted it has dealt with what came before.
@@ -67,6 +70,37 @@ func (c *commit) addPreconditions(ctx context.Context) error {
 	}
 	c.addMovePrecondition()
 	return nil
+}
+
+// countOtherPreconditions bounds those that follow the replaced directories: that of moves, and those of tracked reads.
+func (c *commit) countOtherPreconditions() int {
+	if !c.reads.IsEmpty() {
+		return 1 + changeset.MaxReadPreconditionCount
+	}
+	return min(len(c.moves), 1)
+}
+
+// coarsenDirectories puts the parents of the deepest directories in their place, until there are at most maxCount or all are in the root.
+// A replaced parent refuses every commit that its replaced children would.
+func coarsenDirectories(directories []string, maxCount int) []string {
+	for len(directories) > maxCount {
+		maxDepth := 0
+		for _, directory := range directories {
+			maxDepth = max(maxDepth, strings.Count(directory, "/"))
+		}
+		if maxDepth == 0 {
+			break
+		}
+		isListed := map[string]bool{}
+		for _, directory := range directories {
+			if strings.Count(directory, "/") == maxDepth {
+				directory, _ = manifest.SplitPath(directory)
+			}
+			isListed[directory] = true
+		}
+		directories = sortKeys(isListed)
+	}
+	return directories
 }
 
 // mayBeRepeat reports whether the commit, unless it has changes of content, reports an applied one whose result no caller has. That one's preconditions held.

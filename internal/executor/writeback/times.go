@@ -20,6 +20,7 @@ import (
 
 const (
 	reasonTimeYielded      = "modification time, of a path that another commit changed"
+	reasonUnlistedTimes    = "modification times, of any further paths that another commit changed"
 	reasonTimePrecondition = "modification time, of a commit whose precondition failed"
 	reasonTimeReadOnly     = "modification time, in a read-only mount"
 	reasonStaleRegenerable = "regenerable, and another commit changed the workspace after it was mounted"
@@ -343,4 +344,36 @@ func listYieldedTimes(result *pb.Result) (skipped []*pb.SkippedPath) {
 		skipped = append(skipped, &pb.SkippedPath{Path: path, Reason: reasonTimeYielded})
 	}
 	return skipped
+}
+
+// addUnlistedTimes adds the yielded times that did not fit into storage's result.
+func (c *commit) addUnlistedTimes(ctx context.Context, response *pb.CommitResponse) {
+	const maxListedBytes = 64<<10 - manifest.MaxPathBytes
+	isListed, byteCount := map[string]bool{}, 0
+	for _, skipped := range response.GetSkipped() {
+		if skipped.GetReason() == reasonTimeYielded {
+			isListed[string(skipped.GetPath())], byteCount = true, byteCount+len(skipped.GetPath())
+		}
+	}
+	if len(isListed) < manifest.MaxBatchChanges && byteCount < maxListedBytes {
+		return
+	}
+	var paths []string
+	for _, w := range c.times.added {
+		if w.Entry.Kind != manifest.Directory && !changeset.IsOutputRole(w.Role) && !isListed[w.Entry.Path] {
+			paths = append(paths, w.Entry.Path)
+		}
+	}
+	head, err := c.readHead(ctx, paths)
+	if err != nil { // The commit is saved, so this must not fail it.
+		response.Skipped = append(response.Skipped, &pb.SkippedPath{Path: []byte("."), Reason: reasonUnlistedTimes})
+		return
+	}
+	for _, path := range paths {
+		// Storage advances the times that it saves only if they have a rank.
+		upstream, own := head.entries[path], c.capture.Tree.Get(path)
+		if upstream.changedGeneration > c.getBaseGeneration(path) || !c.times.ranksOutputs && !upstream.entry.Equal(own) {
+			response.Skipped = append(response.Skipped, &pb.SkippedPath{Path: []byte(path), Reason: reasonTimeYielded})
+		}
+	}
 }
