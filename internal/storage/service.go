@@ -15,6 +15,7 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/cellclient"
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/format/redundancy"
@@ -85,7 +86,7 @@ func newService(config Config, self *identity.Identity, local *replica, packs *p
 		reservations: reservation.NewQueue(), contention: newContentionTable(), instances: newInstanceTable(), manifestParts: newPartCache(),
 		manifestStreamSlots: newStreamSlots(maxManifestStreams), manifestScanSlots: semaphore.NewWeighted(maxManifestScans),
 		requestBudgets: newRequestBudgets(), cellScanSlots: keyedsemaphore.NewShared(2, 1), deltaCache: state.NewDeltaCache(),
-		admission: admission.NewController(), largeCommitSlots: newLargeCommitSlots(),
+		admission: admission.NewController(transport.HasReadBacklog), largeCommitSlots: newLargeCommitSlots(),
 		applyBudget: newApplyBudget(func(read func(*state.View) error) error { return local.ReadState(read) }),
 	}
 }

@@ -28,8 +28,9 @@ const (
 	// Accepted connections leave a quarter of RLIMIT_NOFILE, up to maxReservedDescriptors, to files. A node that cannot open one of its log exits.
 	maxReservedDescriptors = 2048
 	// With over busyRequestCount requests in progress, connections wait for a slot to deliver what they have read.
-	busyRequestCount = 256
-	readSlotsPerCore = 2
+	busyRequestCount      = 256
+	readSlotsPerCore      = 2
+	minBacklogConnections = 32
 	// slowDialAge is the age of a pending dial at which further dials to its address wait for it.
 	slowDialAge = 100 * time.Millisecond
 )
@@ -94,9 +95,17 @@ func (c *admittedConnection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// waitingReadCount is the number of this process's connections that wait for a read slot.
+var waitingReadCount atomic.Int64
+
+// HasReadBacklog reports whether requests arrive faster than this process's processors take them. They then wait in their sockets, in no order of priority.
+func HasReadBacklog() bool { return waitingReadCount.Load() >= minBacklogConnections }
+
 func (l *admissionListener) waitForReadSlot() {
 	if l.requestCount.Load() > busyRequestCount {
+		waitingReadCount.Add(1)
 		l.readSlots <- struct{}{}
+		waitingReadCount.Add(-1)
 		runtime.Gosched()
 		<-l.readSlots
 	}

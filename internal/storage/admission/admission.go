@@ -21,6 +21,9 @@ const (
 	maxRunningMounts  = 128
 	// minRunningMounts replaces maxRunningMounts while commits wait. It is above 0, so that no namespace's commits stop another's mounts.
 	minRunningMounts = 16
+	// backloggedRunningMounts replaces both while requests wait in their sockets, among which are commits. A mount that waits here costs
+	// little, so those sockets drain.
+	backloggedRunningMounts = 2
 	// MaxWaitingCount bounds the waiting mounts, and the waiting commits.
 	MaxWaitingCount = 2048
 	// maxWait is below the timeout of a client's attempt, so that an overload shows as busy.
@@ -40,11 +43,12 @@ var (
 type Controller struct {
 	mutex           sync.Mutex
 	commits, mounts fairQueue
+	hasReadBacklog  func() bool
 }
 
-// NewController returns a Controller with no command in progress.
-func NewController() *Controller {
-	return &Controller{commits: newFairQueue(waitingCommitCount), mounts: newFairQueue(waitingMountCount)}
+// NewController returns a Controller with no command in progress. It calls hasReadBacklog whenever a mount arrives or a command ends.
+func NewController(hasReadBacklog func() bool) *Controller {
+	return &Controller{commits: newFairQueue(waitingCommitCount), mounts: newFairQueue(waitingMountCount), hasReadBacklog: hasReadBacklog}
 }
 
 // AdmitMount waits until a mount may be proposed, or fails with busy. The caller calls finish once the command has been applied.
@@ -63,6 +67,8 @@ func (c *Controller) hasFreeSlot(queue *fairQueue) bool {
 	switch {
 	case queue == &c.commits:
 		return queue.runningCount < maxRunningCommits
+	case c.hasReadBacklog():
+		return queue.runningCount < backloggedRunningMounts
 	case c.commits.waitingCount > 0:
 		return queue.runningCount < minRunningMounts
 	}

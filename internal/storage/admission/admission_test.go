@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,7 +28,7 @@ type sender struct {
 
 func runWithSenders(t *testing.T, run func(t *testing.T, mounts, commits *sender)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := NewController()
+		c := NewController(func() bool { return false })
 		newChannel := func() chan command { return make(chan command, 2*MaxWaitingCount) }
 		run(t, &sender{t, c.AdmitMount, newChannel(), newChannel()}, &sender{t, c.AdmitCommit, newChannel(), newChannel()})
 	})
@@ -68,6 +69,23 @@ func TestMountsWaitInOrderAndCommitsDoNot(t *testing.T) {
 			require.Equal(t, index, finished.index)
 		}
 		require.Len(t, mounts.admitted, maxRunningMounts)
+	})
+}
+
+func TestMountsWaitWhileRequestsWaitInTheirSockets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hasReadBacklog atomic.Bool
+		hasReadBacklog.Store(true)
+		c := NewController(hasReadBacklog.Load)
+		mounts, commits := &sender{t, c.AdmitMount, make(chan command, 100), nil}, &sender{t, c.AdmitCommit, make(chan command, 100), nil}
+		mounts.startCommands("a", 100)
+		commits.startCommands("a", 100)
+		mounts.finishCommands(10)
+		require.Len(t, mounts.admitted, backloggedRunningMounts)
+		require.Len(t, commits.admitted, 100)
+		hasReadBacklog.Store(false)
+		mounts.finishCommands(1)
+		require.Len(t, mounts.admitted, 89)
 	})
 }
 
