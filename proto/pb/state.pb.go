@@ -735,7 +735,10 @@ type WorkspaceRecord struct {
 	// Since version 4. The snapshot_index of the last full pass if that had is_settled, and otherwise 0.
 	CollectedIndex uint64 `protobuf:"varint,90,opt,name=collected_index,json=collectedIndex,proto3" json:"collected_index,omitempty"`
 	// Since version 4.
-	InlineAge     InlineAge `protobuf:"varint,91,opt,name=inline_age,json=inlineAge,proto3,enum=snapws.v1.InlineAge" json:"inline_age,omitempty"`
+	InlineAge InlineAge `protobuf:"varint,91,opt,name=inline_age,json=inlineAge,proto3,enum=snapws.v1.InlineAge" json:"inline_age,omitempty"`
+	// Since version 5. The sizes of the labels when they last changed, and of the rules. Quotas count them.
+	LabelBytes    int64 `protobuf:"varint,120,opt,name=label_bytes,json=labelBytes,proto3" json:"label_bytes,omitempty"`
+	RuleBytes     int64 `protobuf:"varint,121,opt,name=rule_bytes,json=ruleBytes,proto3" json:"rule_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,6 +1044,20 @@ func (x *WorkspaceRecord) GetInlineAge() InlineAge {
 		return x.InlineAge
 	}
 	return InlineAge_INLINE_AGE_NONE
+}
+
+func (x *WorkspaceRecord) GetLabelBytes() int64 {
+	if x != nil {
+		return x.LabelBytes
+	}
+	return 0
+}
+
+func (x *WorkspaceRecord) GetRuleBytes() int64 {
+	if x != nil {
+		return x.RuleBytes
+	}
+	return 0
 }
 
 // Since version 4.
@@ -2645,7 +2662,7 @@ const file_state_proto_rawDesc = "" +
 	"\trow_count\x18\x03 \x01(\x03R\browCount\"8\n" +
 	"\x0eStageReference\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xf8\f\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xb8\r\n" +
 	"\x0fWorkspaceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -2695,7 +2712,11 @@ const file_state_proto_rawDesc = "" +
 	"forkMerges\x12'\n" +
 	"\x0fcollected_index\x18Z \x01(\x04R\x0ecollectedIndex\x123\n" +
 	"\n" +
-	"inline_age\x18[ \x01(\x0e2\x14.snapws.v1.InlineAgeR\tinlineAgeB\x10\n" +
+	"inline_age\x18[ \x01(\x0e2\x14.snapws.v1.InlineAgeR\tinlineAge\x12\x1f\n" +
+	"\vlabel_bytes\x18x \x01(\x03R\n" +
+	"labelBytes\x12\x1d\n" +
+	"\n" +
+	"rule_bytes\x18y \x01(\x03R\truleBytesB\x10\n" +
 	"\x0e_garbage_clockB\x0f\n" +
 	"\r_queued_clock\"\x86\x01\n" +
 	"\fLabelsRecord\x12;\n" +

@@ -27,7 +27,9 @@ func (t *transaction) updateConfiguration(update *pb.UpdateConfigurationRequest)
 		return nil, err
 	}
 	workspace.Rules = rules
-	t.saveWorkspace(workspace)
+	if err := t.saveConfiguration(workspace); err != nil {
+		return nil, err
+	}
 	if update.MaxBytes != nil {
 		if _, err := t.setMaxBytes(&pb.SetMaxBytes{Workspace: update.Workspace, MaxBytes: update.GetMaxBytes()}); err != nil {
 			return nil, err

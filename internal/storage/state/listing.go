@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -60,8 +61,12 @@ func (t *transaction) updateLabels(update *pb.UpdateLabelsRequest) (*pb.Result, 
 	} else {
 		t.delete(key)
 	}
-	return &pb.Result{Workspace: t.describeWithLabels(workspace)},
-		cmp.Or(checkLimit("the number of labels", len(labels), maxLabelCount), checkLimit("the size of the labels", labelBytes, maxLabelBytes))
+	err = cmp.Or(checkLimit("the number of labels", len(labels), maxLabelCount), checkLimit("the size of the labels", labelBytes, maxLabelBytes))
+	if err == nil && t.isActive(format.StateVersion5) && workspace.LabelBytes != int64(labelBytes) {
+		workspace.LabelBytes = int64(labelBytes)
+		err = t.saveConfiguration(workspace)
+	}
+	return &pb.Result{Workspace: t.describeWithLabels(workspace)}, err
 }
 
 // scanNames iterates over the records of a table whose keys are names, for those that start with prefix and follow after.

@@ -5,6 +5,8 @@ import (
 	"iter"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -17,6 +19,7 @@ import (
 //     It is the sum over the stored WorkspaceRecords with is_counted, and every write of one adds the difference.
 //   - A workspace's bytes count until it is purged, and it counts as a workspace while it is live.
 //   - Since version 4 they include the rows and generation records that were written at that version, until collection deletes them.
+//     Since version 5 they include tags, labels and path rules.
 //   - A checkpoint's bytes are in tableCheckpointBytes, under the workspace that it was made from, and follow that one's name.
 //   - A command that adds data saves its records and then calls checkQuotas. A refusal discards both.
 //
@@ -43,7 +46,9 @@ func (s *store) getCheckpointBytes(workspaceID []byte) int64 {
 // countWorkspace precedes each write of the record.
 func (t *transaction) countWorkspace(workspace *pb.WorkspaceRecord) {
 	if t.isActive(format.StateVersion4) {
-		workspace.IsCounted = true
+		if workspace.IsCounted = true; t.isActive(format.StateVersion5) {
+			workspace.RuleBytes = int64(proto.Size(workspace.Rules))
+		}
 		t.replaceUsage(t.getWorkspace(workspace.Id), workspace)
 	}
 }
@@ -84,7 +89,21 @@ func getCountedUsage(workspace *pb.WorkspaceRecord) (storedBytes, workspaceCount
 }
 
 func getChargedBytes(workspace *pb.WorkspaceRecord) int64 {
-	return workspace.StoredBytes + workspace.MetadataBytes
+	return workspace.StoredBytes + sumMetadataBytes(workspace)
+}
+
+func sumMetadataBytes(workspace *pb.WorkspaceRecord) int64 {
+	return workspace.MetadataBytes + workspace.LabelBytes + workspace.RuleBytes
+}
+
+// saveConfiguration is saveWorkspace after a change of the rules or of label_bytes. One that adds bytes is judged as a rename is.
+func (t *transaction) saveConfiguration(workspace *pb.WorkspaceRecord) error {
+	previous := t.getWorkspace(workspace.Id)
+	previousBytes := previous.LabelBytes + int64(proto.Size(previous.Rules))
+	if t.saveWorkspace(workspace); workspace.LabelBytes+workspace.RuleBytes <= previousBytes {
+		return nil
+	}
+	return t.checkQuotas(workspace.Name, growth{byteCount: MaxQuotaOvershoot})
 }
 
 // deleteRow deletes the row at key, which an earlier log entry wrote, if it exists. The caller saves the workspace.

@@ -233,3 +233,27 @@ func TestTagsCountSinceVersion5(t *testing.T) {
 	require.Equal(t, initialBytes, c.GetView().GetMetadataBytes(workspaceID))
 	requireCode(t, "", setTag("beyond", false))
 }
+
+func TestRulesAndLabelsCountInEachFork(t *testing.T) {
+	const ruleBytes, labelBytes = 1_000_000, 10_000
+	c := statetest.New(t)
+	c.Create("acme/a")
+	c.Accept(statetest.NewCommand(&pb.SetQuotaRequest{Prefix: "acme/", MaxStoredBytes: new(int64(3 * ruleBytes))}))
+	getUsage := func() int64 {
+		page, err := c.GetView().ListQuotas(&pb.ListQuotasRequest{})
+		require.NoError(t, err)
+		return page.Quotas[0].StoredBytes
+	}
+	configure := func(glob, label string) {
+		c.Accept(statetest.NewCommand(&pb.UpdateConfigurationRequest{
+			Workspace: "acme/a", Rules: &pb.PathRules{Exclude: []string{glob}}, ReplacedKinds: &pb.RuleKinds{Exclude: true}, Labels: map[string]string{"key": label},
+		}))
+	}
+	configure(strings.Repeat("x", ruleBytes), strings.Repeat("x", labelBytes))
+	require.InDelta(t, ruleBytes+labelBytes, getUsage(), 1000)
+	c.Fork("acme/a", 0, "acme/b")
+	c.Fork("acme/a", 0, "acme/c")
+	requireCode(t, apierror.LimitExceeded, c.Apply(statetest.NewCommand(&pb.ForkWorkspace{Source: "acme/a", Name: "acme/d", WorkspaceId: statetest.NewID()})))
+	configure("x", "")
+	require.InDelta(t, 2*ruleBytes, getUsage(), 1000)
+}

@@ -44,7 +44,7 @@ func (s *store) measureStoredBytes(workspaceID []byte) (byteCount int64) {
 func (s *store) describeUsage(workspace *pb.WorkspaceRecord) *pb.WorkspaceUsage {
 	usage := &pb.WorkspaceUsage{
 		Workspace: workspace.Name, EntryCount: workspace.Totals.GetEntryCount(), LogicalBytes: workspace.Totals.GetTotalBytes(), StoredBytes: workspace.StoredBytes,
-		CheckpointBytes: s.getCheckpointBytes(workspace.Id), MetadataBytes: workspace.MetadataBytes,
+		CheckpointBytes: s.getCheckpointBytes(workspace.Id), MetadataBytes: sumMetadataBytes(workspace),
 	}
 	if !workspace.HasKeyedSum {
 		usage.StoredBytes = s.measureStoredBytes(workspace.Id)

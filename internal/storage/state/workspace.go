@@ -182,8 +182,7 @@ func (t *transaction) setRules(update *pb.SetRules) (*pb.Result, error) {
 		return nil, err
 	}
 	workspace.Rules = rules
-	t.saveWorkspace(workspace)
-	return &pb.Result{Workspace: t.describeWithLabels(workspace)}, nil
+	return &pb.Result{Workspace: t.describeWithLabels(workspace)}, t.saveConfiguration(workspace)
 }
 
 // setTag adds or deletes a tag. A tag does not move, because that could expose a generation to collection unasked.
