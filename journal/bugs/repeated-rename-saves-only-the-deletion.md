@@ -6,4 +6,4 @@
 - **Cause:** The kernel merges an event into an equal one that is still queued, so the chain ended at a name without a file.
 - **Fix:** Such a chain has an unknown target, and an unchanged file is also found by its content.
 - **Cost:** See [the check of targets](../move-targets.md).
-- **Test:** `TestRenamesThatEndWithoutAFileHaveAnUnknownTarget` in `internal/executor/snapshot/renames`.
+- **Test:** `TestRenamesThatEndWithoutAFileAreReported` in `internal/executor/snapshot/renames`.

@@ -77,6 +77,34 @@ func TestProfileSavesNoRecordOfAnIncrementalBuild(t *testing.T) {
 		w.change(build)
 		w.change("git switch -qc job; " + build)
 		require.Equal(t, "lib/index.js", w.inspectHead("git ls-files --others"), "a record of the first build would describe outputs that are gone")
+		for directory, expected := range map[string]string{"lib": "job job", "dist": "main main"} {
+			build := `mkdir -p $d; b=$(git branch --show-current); echo $b > $d/a.js; echo "$b" '{"outDir":"./'$d'"}' > a.tsbuildinfo`
+			w := newIgnoringWorkspace(t, cluster, "lib/ dist/ '*.tsbuildinfo'", "d="+directory+"; "+build)
+			w.change("git switch -qc job; d=" + directory + "; " + build)
+			require.Equal(t, expected, w.inspectHead("cut -d ' ' -f 1 a.tsbuildinfo */a.js"), "an imported record stays with its outputs")
+		}
+	})
+}
+
+func TestDatabaseInAPackageDirectoryThatIsSavedKeepsItsGroup(t *testing.T) {
+	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for ignored, options := range map[string]client.CommitOptions{"'*.db*'": plain, "venv/": {Save: []string{"venv"}}, "/venv": {Paths: []string{"venv"}}} {
+			w := newIgnoringWorkspace(t, cluster, ignored, "mkdir venv; echo 1 > venv/a.db")
+			r := w.mount(0, "echo 2 > venv/a.db-wal")
+			w.change("echo 2 > venv/a.db")
+			r.failCommit(options, client.ErrConflict)
+		}
+	})
+}
+
+func TestRebaseDropsABuiltCopyOfAnEditedSource(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "echo 1 > a").setRules(regenerableBuild)
+		r := w.mount(0, "mkdir build; cp a build")
+		w.change("echo 1 > other")
+		r.commit(plain)
+		r.execute("echo 2 > a").rebase(client.RebaseOptions{})
+		require.Equal(t, files{"a": "2\n", "other": "1\n"}, r.readFiles())
 	})
 }
 
@@ -88,16 +116,20 @@ func TestOrdinaryWorkIsSavedBesideAConcurrentCommit(t *testing.T) {
 		w := newIgnoringWorkspace(t, cluster, "node_modules/ dist/ .coverage '*.tsbuildinfo'", "mkdir src")
 		for _, branchScript := range []string{"", "git switch -qC job"} {
 			for script, isDone := range map[string]string{
-				"git rm -q src/empty.ts":                 "! git cat-file -e $branch:src/empty.ts",
-				"git rm -qr src/d":                       "! git cat-file -e $branch:src/d",
-				"git mv src/a.ts src/b.ts":               "git cat-file -e $branch:src/b.ts",
-				"git mv src/d src/e":                     "git cat-file -e $branch:src/e/c.ts",
-				"rm memory/d/note.md":                    "! test -e memory/d/note.md",
-				"rm -r memory/d":                         "! test -e memory/d",
-				"mv memory/d/note.md memory/archived.md": "test -e memory/archived.md",
+				"git rm -q src/empty.ts":                        "! git cat-file -e $branch:src/empty.ts",
+				"git rm -qr src/d":                              "! git cat-file -e $branch:src/d",
+				"git mv src/a.ts src/b.ts":                      "git cat-file -e $branch:src/b.ts",
+				"git mv src/d src/e":                            "git cat-file -e $branch:src/e/c.ts",
+				"rm memory/d/note.md":                           "! test -e memory/d/note.md",
+				"git mv src/a.ts b.ts; git rm -qf b.ts":         "! git cat-file -e $branch:src/a.ts",
+				"git branch -m old a/b; git branch -qD a/b":     "! git rev-parse old",
+				"mv memory/d/note.md memory; rm memory/note.md": "! test -e memory/d/note.md",
+				"mv memory/d memory/e; rm -r memory/e":          "! test -e memory/d",
+				"rm -r memory/d":                                "! test -e memory/d",
+				"mv memory/d/note.md memory/archived.md":        "test -e memory/archived.md",
 			} {
 				w.change("rm -rf src memory/*; mkdir -p src/d memory/d; echo 'export {};' > src/empty.ts; echo a > src/a.ts; echo c > src/d/c.ts\n" +
-					"echo note > memory/d/note.md; git add -A; git commit -q --allow-empty -m Reset")
+					"echo note > memory/d/note.md; git add -A; git commit -q --allow-empty -m Reset; git branch -f old")
 				r := w.mount(0, strings.Join([]string{branchScript, script, build, "echo $$ >> a", commitEverything}, "\n"))
 				w.change(build + "; echo other > memory/other.md")
 				r.commit(plain)

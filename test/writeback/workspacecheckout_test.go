@@ -73,6 +73,8 @@ func TestJobsThatFirstPullTheWorkspacesBranchAreSaved(t *testing.T) {
 			r.unmount()
 		}
 		require.Equal(t, "base job remote base", w.inspectHead("git status -suno; git log --format=%s; git log --format=%s job-2"))
+		runShell(t, remote, "git switch -q --detach")
+		w.mount(0, "git pull -q origin main; git commit -q --allow-empty -m own; git push -q origin main;"+startJob).failCommit(plain, client.ErrConflict)
 	})
 }
 
@@ -120,6 +122,16 @@ func TestGitCommandThatDropsSharedFilesIsRefused(t *testing.T) {
 		w.mount(0, "git restore memory").commit(client.CommitOptions{Save: []string{"memory"}})
 		w.change("git merge -q second")
 		require.Equal(t, "base first second", w.inspectHead("cat memory/*"))
+	})
+}
+
+func TestDeliberateRemovalOfATrackedNoteIsSaved(t *testing.T) {
+	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for script, expected := range map[string]string{"git rm -q memory/log.md": "", ": > memory/log.md": "memory/log.md"} {
+			w := newAgentWorkspace(t, cluster, "touch empty; git add empty; git commit -qm empty")
+			w.change("git switch -qc job; " + script + "; git commit -qam job")
+			require.Equal(t, expected, w.inspectHead("find . -name log.md -printf '%P\\n' -exec cat {} +"))
+		}
 	})
 }
 

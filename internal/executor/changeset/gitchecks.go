@@ -48,7 +48,7 @@ func CheckGitChanges(ctx context.Context, input CheckoutInput, isReplaced func(d
 		} else if !isShared {
 			err = w.checkSelectedFile(ctx, change)
 		} else if change.Before.Kind == manifest.File {
-			err = cmp.Or(w.checkSharedDirectory(path, isReplaced), w.checkSharedFile(ctx, change))
+			err = cmp.Or(w.checkSharedDirectory(ctx, change, isReplaced), w.checkSharedFile(ctx, change))
 		}
 		if err = cmp.Or(w.savedRepository.Err, w.ownRepository.Err, err); err != nil {
 			return err
@@ -104,13 +104,17 @@ func (w *workTree) checkSelectedFile(ctx context.Context, c Change) error {
 		"add --path %q to save the branch, name only untracked paths, or pass --save %[1]q to put the file on the workspace's branch", path, w.gitDirectory)
 }
 
-// checkSharedDirectory refuses the change of the saved file at path if the run removed the whole shared directory above it, as `git clean -x` does.
-func (w *workTree) checkSharedDirectory(path string, isReplaced func(directory string) bool) error {
+// checkSharedDirectory refuses the change of a saved file if the run removed the whole shared directory above it, as `git clean -x` does.
+// `git rm` removes that with its last file, which the repository still has.
+func (w *workTree) checkSharedDirectory(ctx context.Context, c Change, isReplaced func(directory string) bool) error {
+	path := c.After.Path
 	for directory := range manifest.Ancestors(path) {
 		if directory == "" || !w.Rules.MatchesGitShared(directory) {
 			continue
 		} else if w.Own.Tree.Get(directory).Kind == manifest.Directory && !isReplaced(directory) {
 			break
+		} else if wasCommitted, err := w.matchesSavedIndex(ctx, c.Before); wasCommitted || err != nil {
+			return err
 		}
 		return apierror.New(apierror.InvalidArgument, "the run removed the whole shared directory %q with %q, as `git clean -x` does; nothing was committed: "+
 			"pass --save %[1]q to save that, or name the other changes with --path", directory, path)
@@ -123,7 +127,8 @@ func (w *workTree) checkSharedFile(ctx context.Context, c Change) error {
 	path := c.After.Path
 	entry, isTracked := w.findEntry(ctx, w.ownRepository, path)
 	if isTracked {
-		if !w.savedRepository.HasObject(entry.ObjectID) { // The run wrote that content.
+		savedEntry, _ := w.findEntry(ctx, w.savedRepository, path)
+		if !w.savedRepository.HasObject(entry.ObjectID) || c.After.Size == 0 && !entry.Equal(savedEntry) { // The run wrote that content.
 			return nil
 		}
 		if isCheckedOut, err := gitrepo.MatchesBlob(ctx, w.Own, c.After, entry); !isCheckedOut {
@@ -132,14 +137,21 @@ func (w *workTree) checkSharedFile(ctx context.Context, c Change) error {
 	} else if c.After.Exists() || !w.isOnMovedBranch(path) {
 		return nil
 	}
-	if savedEntry, wasTracked := w.findEntry(ctx, w.savedRepository, path); wasTracked && !w.hasOtherHead() {
-		if wasCommitted, err := gitrepo.MatchesBlob(ctx, w.Saved, c.Before, savedEntry); wasCommitted || err != nil {
-			return err
-		}
+	if wasCommitted, err := w.matchesSavedIndex(ctx, c.Before); wasCommitted && !w.hasOtherHead() || err != nil {
+		return err
 	}
 	return apierror.New(apierror.InvalidArgument, "a Git command has reset the shared file %q, which would drop what other runs saved there; "+
 		"nothing was committed: restore it, as with `git restore --source BRANCH`, or pass --save %[1]q to save that. "+
 		"To prevent this, list it in .gitignore and run `git rm --cached`", path)
+}
+
+// matchesSavedIndex reports whether the saved file has the content of its entry in the saved index.
+func (w *workTree) matchesSavedIndex(ctx context.Context, file manifest.Entry) (bool, error) {
+	entry, wasTracked := w.findEntry(ctx, w.savedRepository, file.Path)
+	if !wasTracked {
+		return false, nil
+	}
+	return gitrepo.MatchesBlob(ctx, w.Saved, file, entry)
 }
 
 // isOnMovedBranch reports whether a branch that the run moved and left has path. Leaving it deletes the file.

@@ -56,7 +56,8 @@ func FindMoves(ctx context.Context, baseline Baseline, capture *snapshot.Capture
 		IsReplaced: func(path string) bool {
 			return capture.Tree.Get(path).Kind != manifest.Directory || capture.GetDirectoryID(path) != baseline.GetID(path)
 		},
-		IsDeferred: func(path string) bool { return !capture.Tree.Get(path).Exists() },
+		IsDeferred:  func(path string) bool { return !capture.Tree.Get(path).Exists() },
+		NeedsTarget: baseline.isSource,
 	})
 	if err != nil {
 		return nil, err
@@ -112,7 +113,8 @@ func FindMoves(ctx context.Context, baseline Baseline, capture *snapshot.Capture
 	return slices.Compact(moves), nil
 }
 
-// removeMissingTargets removes the moves whose target has no file. That of a removed source which has no other is unknown.
+// removeMissingTargets removes the moves whose target has no file. If a removed source has no other, and that path is left out,
+// its target is unknown: the run may have converted the file there, as gzip does.
 func (b Baseline) removeMissingTargets(capture *snapshot.Capture, moves Moves) (existing Moves) {
 	hasTarget := map[string]bool{}
 	for _, move := range moves {
@@ -121,7 +123,10 @@ func (b Baseline) removeMissingTargets(capture *snapshot.Capture, moves Moves) (
 		}
 	}
 	for _, move := range moves {
-		if !hasTarget[move.Source] && isFileOrLink(b.Tree.Get(move.Source)) && b.isRemoved(capture, move.Source) {
+		if hasTarget[move.Source] || !b.Outputs.IsOutput(manifest.Entry{Path: move.Target}) && !b.Outputs.rules.IsExcluded(move.Target, false) {
+			continue
+		}
+		if b.isSource(move.Source) && b.isRemoved(capture, move.Source) {
 			existing, hasTarget[move.Source] = append(existing, renames.Move{Source: move.Source}), true
 		}
 	}
@@ -136,6 +141,8 @@ func isFileOrLink(entry manifest.Entry) bool {
 func mayHaveFile(capture *snapshot.Capture, path string) bool {
 	return isFileOrLink(capture.Tree.Get(path)) || capture.MayHaveExcludedFile(path)
 }
+
+func (b Baseline) isSource(path string) bool { return b.Outputs.IsSource(b.Tree.Get(path)) }
 
 func (b Baseline) isOutput(source string) bool {
 	return b.Outputs.IsRegenerable(manifest.Entry{Path: source})

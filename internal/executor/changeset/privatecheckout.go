@@ -278,14 +278,18 @@ func (c *checkoutPlan) matchesCommit(commitID []byte) bool {
 	return c.ownRepository.MatchesTree(c.ownIndex, c.ownRepository.ReadCommitTree(commitID), isShared)
 }
 
-// skipFetchedBranch skips the move of baseBranch to commitID, and reports true, if that only repeats a remote-tracking branch, as after `git pull`.
+// skipFetchedBranch skips the move of baseBranch to commitID, and reports true, if that only repeats a remote-tracking branch
+// which the run has not pushed, as after `git pull`.
 func (c *checkoutPlan) skipFetchedBranch(baseBranch string, commitID []byte) bool {
 	refPath := c.gitDirectory + "/" + baseBranch
 	if _, isRepacked := c.Changes.Find(c.gitDirectory + "/packed-refs"); isRepacked && !isFileOrLink(c.Saved.Tree.Get(refPath)) {
 		return false
 	}
 	isFetched := func(remote string) bool {
-		return bytes.Equal(c.ownRepository.ReadRef("refs/remotes/"+remote+strings.TrimPrefix(baseBranch, "refs/heads")), commitID)
+		ref := "refs/remotes/" + remote + strings.TrimPrefix(baseBranch, "refs/heads")
+		reflog, _ := c.ownRepository.ReadFile("logs/" + ref)
+		isPushed := reflog == "" || strings.HasSuffix(reflog, "\tupdate by push\n")
+		return bytes.Equal(c.ownRepository.ReadRef(ref), commitID) && (!isPushed || bytes.Equal(c.savedRepository.ReadRef(ref), commitID))
 	}
 	if !slices.ContainsFunc(c.ownRepository.ListRemotes(), isFetched) {
 		return false

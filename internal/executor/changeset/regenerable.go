@@ -12,12 +12,19 @@ import (
 	"github.com/quillfern/snapws/internal/executor/gitrepo"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/lazyregexp"
 )
+
+// maxBuildRecordBytes bounds a .tsbuildinfo file that is read.
+const maxBuildRecordBytes = 64 << 20
+
+var outputDirectoryPattern = lazyregexp.New(`"outDir":\s*"([^"]*)"`)
 
 // Outputs decides which paths of one capture are regenerable. Nothing else applies those rules.
 //
 // An output lies at or below a root: a match of a rule, or a cache directory. A shared path and the work tree of a repository are below no root.
-// An output is regenerable unless Git tracks it, it is atomic, or it was saved before its cache directory was declared.
+// An output is regenerable unless Git tracks it, it is atomic, it was saved before its cache directory was declared,
+// or it is a build's record of outputs that are saved.
 //
 // It reads nothing until a path matches, and examines each directory once. After a failed read a path is not regenerable. It is safe for concurrent use.
 type Outputs struct {
@@ -33,7 +40,9 @@ type Outputs struct {
 	trackers    []*gitindex.Tracker
 	isAtomic    func(path string) bool
 	directories map[string]outputClass
-	err         error
+	// isSavedRecord has the results of describesSavedOutputs.
+	isSavedRecord map[string]bool
+	err           error
 }
 
 // An outputClass is what the rules say about a path. The entries of a directory inherit its class.
@@ -49,12 +58,14 @@ type outputClass struct {
 
 // NewOutputs returns the Outputs of the capture own. base is the mount's generation, and saved is that with the mount's commits.
 func NewOutputs(ctx context.Context, rules *pathrules.Rules, base, saved, own gitindex.Source) *Outputs {
-	return &Outputs{
+	o := &Outputs{
 		rules: rules, base: base.Tree, saved: saved.Tree, own: own.Tree, sources: [2]gitindex.Source{saved, own}, ctx: ctx,
-		ignores:  []*gitrepo.IgnoreMatcher{gitrepo.NewIgnoreMatcher(base), gitrepo.NewIgnoreMatcher(own)},
-		trackers: []*gitindex.Tracker{gitindex.NewTracker(own), gitindex.NewTracker(saved)},
-		isAtomic: rules.MemoizeAtomic(), directories: map[string]outputClass{"": {}},
+		ignores:     []*gitrepo.IgnoreMatcher{gitrepo.NewIgnoreMatcher(base), gitrepo.NewIgnoreMatcher(own)},
+		trackers:    []*gitindex.Tracker{gitindex.NewTracker(own), gitindex.NewTracker(saved)},
+		directories: map[string]outputClass{"": {}}, isSavedRecord: map[string]bool{},
 	}
+	o.isAtomic = rules.MemoizeAtomic(o.isInstalled)
+	return o
 }
 
 // IsOutput reports whether a build writes entry, even if it must be saved.
@@ -75,7 +86,7 @@ func (o *Outputs) IsRegenerable(entry manifest.Entry) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	isTracked := class.hasTrackedPath && entry.Kind != manifest.Directory && o.searchIndexes(entry.Path, (*gitindex.Tracker).IsTracked)
-	return !isTracked && !o.isAtomic(entry.Path)
+	return !isTracked && !o.isAtomic(entry.Path) && (class.root != entry.Path || !o.describesSavedOutputs(entry.Path))
 }
 
 // IsRegenerablePath is IsRegenerable for both entries of path: the saved one and the captured one.
@@ -103,6 +114,18 @@ func (o *Outputs) IsPartlySavable(path string) bool {
 	return !IsToolState(path) && o.getClass(file).isCache && o.IsRegenerable(file)
 }
 
+// IsInstalled reports whether directory is in a regenerable package directory, in which Git tracks nothing.
+func (o *Outputs) IsInstalled(directory string) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.isInstalled(directory)
+}
+
+func (o *Outputs) isInstalled(directory string) bool {
+	class := o.classifyPath(directory, true)
+	return class.root != "" && !class.hasTrackedPath && !class.hasUnsavedTag && pathrules.IsInPackageDirectory(directory)
+}
+
 // GetError returns the first failure to read an index or an ignore file.
 func (o *Outputs) GetError() error {
 	o.mutex.Lock()
@@ -127,6 +150,24 @@ func (o *Outputs) findNewHookDirectories(changes List) map[string]bool {
 		o.recordError(cmp.Or(own.Err, saved.Err))
 	}
 	return isNew
+}
+
+// describesSavedOutputs reports whether recordPath is a record of tsc whose output directory is not regenerable. tsc would trust an older one.
+func (o *Outputs) describesSavedOutputs(recordPath string) bool {
+	isSaved, isKnown := o.isSavedRecord[recordPath]
+	if isKnown || path.Ext(recordPath) != ".tsbuildinfo" {
+		return isSaved
+	}
+	if record := o.own.Get(recordPath); record.Kind == manifest.File && record.Size <= maxBuildRecordBytes {
+		content, err := o.sources[1].ReadFile(o.ctx, record)
+		o.recordError(err)
+		if match := outputDirectoryPattern.Get().FindSubmatch(content); match != nil {
+			directory := o.own.Get(path.Join(path.Dir(recordPath), string(match[1])))
+			isSaved = directory.Kind == manifest.Directory && o.classifyPath(directory.Path, true).root == ""
+		}
+	}
+	o.isSavedRecord[recordPath] = isSaved
+	return isSaved
 }
 
 func (o *Outputs) getClass(entry manifest.Entry) outputClass {

@@ -16,14 +16,19 @@ func (m *Merger) ResolveDeletions(ctx context.Context, decision pb.Deletions, mo
 	if decision == pb.Deletions_DELETIONS_KEEP {
 		return nil
 	}
-	if m.hasChoices {
-		isRequiredUpstream, err := m.findDroppedUpstreamTargets(ctx)
-		if err != nil {
-			return err
-		}
-		m.resolveDroppedSides(decision, isRequiredUpstream)
+	isRequiredUpstream, err := m.findDroppedUpstreamTargets(ctx)
+	if err != nil {
+		return err
 	}
-	m.resolveLostContent(decision, moves)
+	// isContent reports whether entry, which either side has, is more than an output, and is not protected by Git's own merge.
+	isContent := func(entry manifest.Entry) bool {
+		return hasContent(entry) && !changeset.IsInGitDirectory(entry.Path) &&
+			(!m.Optional.IsRegenerable(entry) || m.Optional.IsRequired(entry.Path) || isRequiredUpstream[entry.Path])
+	}
+	if m.hasChoices {
+		m.resolveDroppedSides(decision, isContent)
+	}
+	m.resolveLostContent(decision, moves, isContent)
 	return nil
 }
 
@@ -45,7 +50,7 @@ func (m *Merger) findDroppedUpstreamTargets(ctx context.Context) (isRequired map
 
 // resolveLostContent finds each saved source whose content both sides still have, and the result does not.
 // A side has it at the source's path, at a path that it wrote, or at the target of one of moves.
-func (m *Merger) resolveLostContent(decision pb.Deletions, moves changeset.Moves) {
+func (m *Merger) resolveLostContent(decision pb.Deletions, moves changeset.Moves, isContent func(manifest.Entry) bool) {
 	result, sources := m.Head.Apply(m.ListEntries()), map[contentKey][]string{}
 	for before, after := range manifest.Diff(m.Saved, result) {
 		if key := getContentKey(before); hasContent(before) && key != getContentKey(after) && m.Merged[before.Path] == nil && m.Optional.IsSource(before) {
@@ -58,7 +63,9 @@ func (m *Merger) resolveLostContent(decision pb.Deletions, moves changeset.Moves
 	ownCopies, headCopies, isRetained := map[contentKey]string{}, map[contentKey]string{}, map[contentKey]bool{}
 	addCopy := func(copies map[contentKey]string, entry manifest.Entry) {
 		if key := getContentKey(entry); sources[key] != nil {
-			copies[key] = entry.Path
+			if isContent(entry) {
+				copies[key] = entry.Path
+			}
 			isRetained[key] = isRetained[key] || m.Merged[entry.Path] != nil || getContentKey(result.Get(entry.Path)) == key
 		}
 	}
@@ -88,18 +95,14 @@ func (m *Merger) resolveLostContent(decision pb.Deletions, moves changeset.Moves
 }
 
 // resolveDroppedSides is for choices. Content that one dropped may be the only copy of a file that its side edited and deleted.
-func (m *Merger) resolveDroppedSides(decision pb.Deletions, isRequiredUpstream map[string]bool) {
+func (m *Merger) resolveDroppedSides(decision pb.Deletions, isContent func(manifest.Entry) bool) {
 	result, isInResult := m.Head.Apply(m.ListEntries()), map[contentKey]bool{}
 	for before, after := range manifest.Diff(m.Saved, result) {
 		if key := getContentKey(after); key != getContentKey(before) {
 			isInResult[key] = true
 		}
 	}
-	// isLost reports whether entry has content that no tool regenerates, and that the result has at no changed path.
-	isLost := func(entry manifest.Entry) bool {
-		return hasContent(entry) && !isInResult[getContentKey(entry)] && !changeset.IsInGitDirectory(entry.Path) &&
-			(!m.Optional.IsRegenerable(entry) || m.Optional.IsRequired(entry.Path) || isRequiredUpstream[entry.Path])
-	}
+	isLost := func(entry manifest.Entry) bool { return !isInResult[getContentKey(entry)] && isContent(entry) }
 	for _, sides := range [][2]manifest.Tree{{m.Own, m.Head}, {m.Head, m.Own}} {
 		tree, other := sides[0], sides[1]
 		var droppedPath string

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -52,6 +53,12 @@ func (tree tokenTree) toSource() gitindex.Source {
 
 func (tree tokenTree) hasOrigin(origin string) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(tree)), func(file tokenFile) bool { return file.origin == origin })
+}
+
+// isTarget reports whether path has the file of a source that is no longer at its own path.
+func (tree tokenTree) isTarget(path string) bool {
+	origin := tree[path].origin
+	return origin != "" && tree[origin].origin != origin
 }
 
 // editTokens moves, copies, links, overwrites and deletes files. No step is recorded as a rename.
@@ -151,10 +158,16 @@ func TestRandomRebasesLoseNoContentThatBothSidesHave(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		c, choices := newTokenCase(t, random, nil), Choices{}
 		for _, path := range tokenPaths {
+			if origin := c.own[path].origin; c.own.isTarget(path) && c.own[origin].content != "" { // Only the record tells a rotation from a build.
+				c.input.Moves = append(c.input.Moves, renames.Move{Source: origin, Target: path})
+			}
 			choices[path] = Side(random.IntN(3))
 		}
 		m := newTestMerger(c.rules, pb.MergeMode(random.IntN(2)), changeset.FindOptionalChanges(c.input), tokenBase.toFiles(), c.own.toFiles(), c.upstream.toFiles())
 		m.Saved, m.Own, m.Head = tokenBase.toSource().Tree, c.capture.Tree, c.upstream.toSource().Tree
+		m.ListRequiredUpstream = func(_ context.Context, paths []string) ([]string, error) {
+			return slices.DeleteFunc(paths, func(path string) bool { return !c.upstream.isTarget(path) }), nil
+		}
 		require.NoError(t, m.Rebase(t.Context(), RebaseInput{Changes: c.input.Changes.All(), Choices: choices}))
 		if len(m.Unresolved) > 0 {
 			continue

@@ -57,11 +57,13 @@ func (r *Rules) FindAtomicGroup(target string) *Group {
 }
 
 // MemoizeAtomic returns a function that reports whether FindAtomicGroup finds a group. It classifies each directory once.
-func (r *Rules) MemoizeAtomic() func(target string) bool {
+// isInstalled is Classifier.IsInstalled.
+func (r *Rules) MemoizeAtomic(isInstalled func(directory string) bool) func(target string) bool {
 	var classifier *Classifier // Most commits need none.
 	return func(target string) bool {
 		if classifier == nil {
 			classifier = r.NewClassifier(nil, manifest.Tree{})
+			classifier.IsInstalled = isInstalled
 		}
 		return classifier.Classify(target).Group != nil
 	}

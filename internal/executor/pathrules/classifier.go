@@ -30,6 +30,8 @@ type Classifier struct {
 	ReadSavedHeader HeaderReader
 	// IsTracked, if set, reports whether Git tracks a path of the first tree. Such a file is content, never a lock.
 	IsTracked func(path string) bool
+	// IsInstalled, if set, reports whether the files of a directory are omitted together with their packages. None is then a database of its own.
+	IsInstalled func(directory string) bool
 
 	rules *Rules
 	// trees are the versions, newest first. A store's markers may be in any of them.
@@ -47,8 +49,6 @@ type directoryClass struct {
 	group *Group
 	// stores have their markers in the directory.
 	stores []*store
-	// isInstalled says that the directory is at or below a package directory.
-	isInstalled bool
 }
 
 // mainFile is what is known about a file of whole pages.
@@ -124,7 +124,6 @@ func (c *Classifier) classifyDirectory(target string) *directoryClass {
 	if target != "" {
 		parent, name := manifest.SplitPath(target)
 		directory.parent = c.classifyDirectory(parent)
-		directory.isInstalled = directory.parent.isInstalled || c.rules.isPackageDirectory(target)
 		if directory.group = directory.parent.group; directory.group == nil {
 			directory.group = c.findGroup(directory.parent, name, true)
 		}
@@ -158,8 +157,10 @@ func (c *Classifier) findGroup(directory *directoryClass, name string, isDirecto
 			group = group.Join(&Group{Directory: directory.path, Globs: []GroupGlob{{Name: s.members}}})
 		}
 	}
-	if !isDirectory && !directory.isInstalled {
-		group = group.Join(c.findFileGroup(directory.path, name))
+	if !isDirectory {
+		if fileGroup := c.findFileGroup(directory.path, name); fileGroup != nil && (c.IsInstalled == nil || !c.IsInstalled(directory.path)) {
+			group = group.Join(fileGroup)
+		}
 	}
 	if group == nil {
 		return nil

@@ -17,11 +17,11 @@ var agentOutputDirectories = slices.Concat(packageDirectories, []string{
 
 // agentOutputFiles are written beside the sources by each install, test, build or lint. Libraries often ignore their lock files.
 var agentOutputFiles = []string{
-	"Cargo.lock", "package-lock.json", "pnpm-lock.yaml", "yarn.lock", "uv.lock", "poetry.lock", "coverage.xml", ".eslintcache",
+	"Cargo.lock", "package-lock.json", "pnpm-lock.yaml", "yarn.lock", "uv.lock", "poetry.lock", "coverage.xml", ".eslintcache", "*.tsbuildinfo",
 }
 
-// agentExcludedFiles cannot be regenerable. Those of coverage.py and mypy are databases, on which any two jobs would conflict.
-// tsc trusts its record of a build, which must not stay in the workspace while the outputs that it describes are replaced.
+// agentExcludedFiles would make any two jobs conflict. Those of coverage.py and mypy are databases, and so never regenerable.
+// Neither is the record of tsc, if its outputs are not.
 var agentExcludedFiles = []string{".coverage", "**/.mypy_cache/**/*.db", "*.tsbuildinfo"}
 
 // notesDirectory is anchored, because a package of sources can have that name.

@@ -1,7 +1,6 @@
 package pathrules
 
 import (
-	"path"
 	"slices"
 	"strings"
 
@@ -59,12 +58,6 @@ func (r *Rules) MatchRegenerable(target string, isDirectory bool) RegenerableMat
 // IsInPackageDirectory reports whether target is at or below a directory with a name that package managers use.
 func IsInPackageDirectory(target string) bool {
 	return slices.ContainsFunc(strings.Split(target, "/"), func(name string) bool { return slices.Contains(packageDirectories, name) })
-}
-
-// isPackageDirectory reports whether a package manager fills directory, and a rule matches it. Its files are consistent only with
-// their packages, so none is a database of its own.
-func (r *Rules) isPackageDirectory(directory string) bool {
-	return slices.Contains(packageDirectories, path.Base(directory)) && r.MatchRegenerable(directory, true) != NoMatch
 }
 
 // HasRegenerableRules reports whether the workspace declares a regenerable glob.

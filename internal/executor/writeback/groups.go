@@ -71,6 +71,10 @@ func (l *CommitState) newChangeClassifier(ctx context.Context, capture *snapshot
 // The deletion of a lock file that an earlier release saved is a change.
 func (l *CommitState) applyStoreRules(ctx context.Context, capture *snapshot.Capture, changes changeset.List) (changeset.List, []*pb.SkippedPath, error) {
 	classifier := l.newChangeClassifier(ctx, capture)
+	classifier.IsInstalled = func(directory string) bool { // A database that the caller may have named keeps its group.
+		isIncluded := capture.Included != nil && (capture.Included.Contains(directory) || capture.Included.IsAncestor(directory))
+		return l.sentPaths == nil && capture.Selection == nil && !isIncluded && l.outputs.IsInstalled(directory)
+	}
 	isWritten, specialClasses := map[*pathrules.Group]bool{}, map[string]pathrules.Class{}
 	changedPaths := map[*pathrules.Group][]string{}
 	isPlain := l.findPlainChanges(ctx, capture, changes)

@@ -45,7 +45,7 @@ func startRecord(t *testing.T, isPrivileged bool, sources ...string) (*Record, *
 func findMoves(t *testing.T, r *Record, isReplaced map[string]bool, sources ...string) []Move {
 	moves, err := r.FindMoves(t.Context(), r.root, Query{
 		Sources: sources, IsReplaced: func(path string) bool { return isReplaced[path] },
-		IsDeferred: func(path string) bool { return strings.HasPrefix(path, "new") },
+		IsDeferred: func(path string) bool { return strings.HasPrefix(path, "new") }, NeedsTarget: func(string) bool { return true },
 	})
 	require.NoError(t, err)
 	return moves
@@ -168,7 +168,7 @@ func TestMoveOutOfADirectoryThatAnOverlayIsDeletingIsRecorded(t *testing.T) {
 	require.Equal(t, []Move{{Source: "d/a", Target: "new"}}, findMoves(t, r, map[string]bool{"d": true}, "d/a"))
 }
 
-func TestRenamesThatEndWithoutAFileHaveAnUnknownTarget(t *testing.T) {
+func TestRenamesThatEndWithoutAFileAreReported(t *testing.T) {
 	r, directory := startRecord(t, true, "todo/job", "doing/other", "retry/other", "converted", "deleted", "d/a")
 	processListener.mutex.Lock() // The kernel merges the last rename into the first, which is still queued.
 	var err error
@@ -179,8 +179,8 @@ func TestRenamesThatEndWithoutAFileHaveAnUnknownTarget(t *testing.T) {
 	require.NoError(t, errors.Join(err, directory.Rename("converted", "b"), directory.Remove("b"), directory.Remove("deleted")))
 	require.NoError(t, errors.Join(directory.Rename("d", "e"), directory.RemoveAll("e")))
 	moves := findMoves(t, r, map[string]bool{"d": true}, "converted", "d/a", "deleted", "todo/job")
-	require.Equal(t, []Move{{Source: "converted"}, {Source: "d/a"}}, moves[:2])
-	require.Contains(t, [][]Move{{{Source: "todo/job"}}, {{Source: "todo/job", Target: "doing/job"}}}, moves[2:])
+	require.Equal(t, []Move{{Source: "converted", Target: "b"}, {Source: "d/a", Target: "e/a"}}, moves[:2])
+	require.Contains(t, []Move{{Source: "todo/job"}, {Source: "todo/job", Target: "doing/job"}}, moves[len(moves)-1])
 }
 
 func TestFileThatLeavesAndReturnsIsFollowed(t *testing.T) {

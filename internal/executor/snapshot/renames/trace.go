@@ -23,10 +23,12 @@ type Query struct {
 	IsReplaced func(path string) bool
 	// IsDeferred marks the directories that are read only if the others leave a rename unresolved.
 	IsDeferred func(path string) bool
+	// NeedsTarget marks the sources whose target is unknown if the end of their renames is.
+	NeedsTarget func(path string) bool
 }
 
 // A Move says that renames of Source, or of directories above it, led to Target. Target is empty if the Record cannot tell.
-// After the rename of a directory, Target need not exist.
+// Target need not exist: the run may have deleted it, or have renamed only its directory.
 type Move struct {
 	Source, Target string
 	// IsOverwritten says that Source was created again, and that file was renamed too.
@@ -40,13 +42,17 @@ type chain struct {
 	isOverwritten             bool
 	// first is the event that started the chain.
 	first *event
+	// last is current, unless an overlay has deleted the entry from there. mayBeIncomplete says that the file has left last before,
+	// so that the kernel may have merged a later event into that one.
+	last            location
+	mayBeIncomplete bool
 	// path is that of current, or empty if it does not exist.
 	path        string
 	isDirectory bool
 }
 
 // FindMoves returns the moves of query.Sources below root, which is the Record's directory. After a gap, each source also has a Move without a Target.
-// So does one whose renames end without a file, because the kernel may have merged the last event, or the run may have converted the file.
+// So does one that NeedsTarget, if its renames end outside root, in a deleted directory, or where an event may be missing.
 func (r *Record) FindMoves(ctx context.Context, root int, query Query) (moves []Move, _ error) {
 	events, hasGap := r.listEvents()
 	isSourceName := map[string]bool{}
@@ -57,7 +63,7 @@ func (r *Record) FindMoves(ctx context.Context, root int, query Query) (moves []
 	}
 	t := tracer{Query: query, chainsByName: map[string][]*chain{}, directoryPaths: map[handle]string{}, directoryTargets: map[string]directoryTargets{}}
 	t.isUpper = r != nil && r.workID != inodeID{}
-	chains := buildChains(events, isSourceName)
+	chains := t.buildChains(events, isSourceName)
 	if err := t.resolveChains(ctx, root, chains); err != nil {
 		return nil, err
 	}
@@ -68,9 +74,14 @@ func (r *Record) FindMoves(ctx context.Context, root int, query Query) (moves []
 		}
 		t.chainsByName[key] = append(t.chainsByName[key], c)
 	}
+	isEnd := map[string]bool{}
+	for _, c := range chains {
+		isEnd[c.path] = true
+	}
+	isResolved := func(move Move) bool { return isEnd[move.Target] }
 	for _, source := range query.Sources {
-		found, isRenamed := t.listMoves(source, false)
-		if moves = append(moves, found...); hasGap || isRenamed && len(found) == 0 {
+		found, isLost := t.listMoves(source, false)
+		if moves = append(moves, found...); hasGap || isLost && !slices.ContainsFunc(found, isResolved) && query.NeedsTarget(source) {
 			moves = append(moves, Move{Source: source})
 		}
 	}
@@ -78,7 +89,7 @@ func (r *Record) FindMoves(ctx context.Context, root int, query Query) (moves []
 }
 
 // buildChains starts a chain at each rename away from one of the names.
-func buildChains(events []event, isSourceName map[string]bool) (chains []*chain) {
+func (t *tracer) buildChains(events []event, isSourceName map[string]bool) (chains []*chain) {
 	// A chain in a directory that reports no events is filed under its inode.
 	getKey := func(at location, file handle) location {
 		if at == (location{}) {
@@ -87,6 +98,11 @@ func buildChains(events []event, isSourceName map[string]bool) (chains []*chain)
 		return at
 	}
 	active, newestByOrigin := map[location][]*chain{}, map[location]*chain{}
+	type departure struct {
+		from location
+		file handle
+	}
+	hasDeparted := map[departure]bool{}
 	for index, e := range events {
 		from, to := getKey(e.from, e.file), getKey(e.to, e.file)
 		moved := slices.Concat(active[from], active[location{directory: e.file}])
@@ -105,9 +121,12 @@ func buildChains(events []event, isSourceName map[string]bool) (chains []*chain)
 				active[from] = append(active[from], c)
 				c = new(*c)
 			}
-			c.previous, c.current = c.current, e.to
+			if c.previous, c.current = c.current, e.to; !t.isTemporary(e.to) {
+				c.last, c.mayBeIncomplete = e.to, hasDeparted[departure{e.to, e.file}]
+			}
 			active[to] = append(slices.DeleteFunc(active[to], func(other *chain) bool { return other.origin == c.origin }), c)
 		}
+		hasDeparted[departure{e.from, e.file}] = true
 		for _, c := range active[to] {
 			c.file = e.file
 		}
@@ -128,15 +147,17 @@ type tracer struct {
 
 // directoryTargets are the results of listMoves for a directory.
 type directoryTargets struct {
-	paths     []string
-	isRenamed bool
+	paths  []string
+	isLost bool
 }
 
 // resolveChains fills directoryPaths and the paths of chains. Its memory does not grow with the number of files below root.
 func (t *tracer) resolveChains(ctx context.Context, root int, chains []*chain) error {
 	byDirectory, byFile := map[handle][]*chain{}, map[handle][]*chain{}
 	for _, c := range chains {
-		byDirectory[c.origin.directory] = nil
+		if byDirectory[c.origin.directory] = nil; c.last != (location{}) {
+			byDirectory[c.last.directory] = nil
+		}
 	}
 	for _, c := range chains {
 		if c.current == (location{}) {
@@ -185,8 +206,8 @@ func (c *chain) resolvePath(directory int, directoryPath, name string) {
 	}
 }
 
-// listMoves returns the moves of the file or directory that was at source, and whether the run renamed it, or a directory above it, to a name that is gone.
-func (t *tracer) listMoves(source string, isDirectory bool) (moves []Move, isRenamed bool) {
+// listMoves returns the moves of the file or directory that was at source, and whether the end of its renames, or of those of a directory above it, is unknown.
+func (t *tracer) listMoves(source string, isDirectory bool) (moves []Move, isLost bool) {
 	if len(t.chainsByName) == 0 || source == "" {
 		return nil, false
 	}
@@ -199,27 +220,32 @@ func (t *tracer) listMoves(source string, isDirectory bool) (moves []Move, isRen
 	if orphans := t.chainsByName["/"+name]; len(orphans) > 0 && parent != "" && t.IsReplaced(parent) {
 		chains = append(chains, orphans...)
 	}
-	isRenamed = parentTargets.isRenamed
+	isLost = parentTargets.isLost
 	for _, c := range chains {
 		isFound := c.path != "" && c.path != source && c.isDirectory == isDirectory
 		if isUnknown := c.path == "" && c.current == (location{}) && !isDirectory; isFound || isUnknown {
 			moves = append(moves, Move{source, c.path, c.isOverwritten})
 		}
-		isRenamed = isRenamed || c.path == "" && c.first.isDirectory == isDirectory && t.isRenameOfTheRun(c.first)
+		if c.path != "" || c.first.isDirectory != isDirectory || c.first.isOrphan || t.isTemporary(c.first.to) {
+			continue // An orphan may be another program's.
+		}
+		if directory, exists := t.directoryPaths[c.last.directory]; !exists || c.mayBeIncomplete {
+			isLost = true
+		} else if target := manifest.JoinPath(directory, c.last.name); target != source {
+			moves = append(moves, Move{source, target, c.isOverwritten})
+		}
 	}
-	return moves, isRenamed
+	return moves, isLost
 }
 
-// isRenameOfTheRun is false for an event that may be another program's, and for an overlay's deletion, which is a rename to a temporary name.
-func (t *tracer) isRenameOfTheRun(e *event) bool {
-	return !e.isOrphan && (!t.isUpper || !strings.HasPrefix(e.to.name, "#"))
-}
+// isTemporary reports whether at has a name to which an overlay renames what it deletes.
+func (t *tracer) isTemporary(at location) bool { return t.isUpper && strings.HasPrefix(at.name, "#") }
 
 func (t *tracer) listDirectoryTargets(source string) directoryTargets {
 	targets, isKnown := t.directoryTargets[source]
 	if !isKnown {
 		var moves []Move
-		moves, targets.isRenamed = t.listMoves(source, true)
+		moves, targets.isLost = t.listMoves(source, true)
 		for _, move := range moves {
 			targets.paths = append(targets.paths, move.Target)
 		}
