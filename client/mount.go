@@ -413,7 +413,7 @@ type UnmountResult struct {
 	UnreportedCommit *UnreportedCommit `json:"unreported_commit,omitempty"`
 }
 
-// Unmount removes the mount at directory. It gives ErrBusy while a process can still write there. It never applies a commit whose outcome is unknown.
+// Unmount removes the mount at directory. It gives ErrBusy while a process uses the mount. It never applies a commit whose outcome is unknown.
 func (c *Client) Unmount(ctx context.Context, directory string, options UnmountOptions) error {
 	_, err := c.UnmountWithResult(ctx, directory, options)
 	return err

@@ -100,9 +100,9 @@ func (a *app) newBackupListCommand() *cobra.Command {
 func (a *app) newBackupVerifyCommand() *cobra.Command {
 	return a.newCommand("verify LOCATION", `Read every object of every backup, and check its hashes
 
-It needs no cluster, and exits 1 if an object is damaged, or if a backup lacks a pack that
-the cluster had lost. Delete a damaged object from LOCATION, and the next backup copies its
-content again.`, "snapws backup verify /mnt/backups/snapws",
+It needs no cluster, and exits 1 if an object is damaged, or if a retained file needs a pack
+that the cluster had lost. Delete a damaged object from LOCATION, and the next backup copies
+its content again.`, "snapws backup verify /mnt/backups/snapws",
 		func(ctx context.Context, arguments []string) error {
 			store, err := objectstore.Open(arguments[0])
 			if err != nil {

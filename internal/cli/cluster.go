@@ -23,8 +23,8 @@ func (a *app) newClusterCommand() *cobra.Command {
 func (a *app) newClusterStatusCommand() *cobra.Command {
 	return a.newClientCommand("status", `Show the leader and the state of each storage node
 
-A node is ready once its log and packs are caught up, and otherwise recovering or
-unreachable. It is diverged if its state differs from that of a majority, and
+A node is ready once its log and packs are caught up, and otherwise recovering,
+unreachable or invalid_certificate. It is diverged if its state differs from that of a majority, and
 waiting if restarted nodes cannot start without a node that "Problem" names.
 The command needs no quorum.`, "snapws cluster status",
 		func(ctx context.Context, executor *client.Client, _ []string) error {

@@ -97,7 +97,7 @@ func (a *app) newNodeCommand(name, description, example, defaultListenAddress st
 	flags := command.Flags()
 	flags.StringVar(&configPath, "config", "", "read settings from this TOML `file`")
 	flags.StringVar(settings.dataDirectory, "data-dir", "", "`directory` of the node's data (required)")
-	flags.StringVar(settings.identityDirectory, "identity-dir", "", "`directory` of the node's certificate, outside --data-dir (required)")
+	flags.StringVar(settings.identityDirectory, "identity-dir", "", "`directory` of the node's certificate, outside --data-dir (required without --cert-file)")
 	flags.StringVar(settings.listenAddress, "listen", defaultListenAddress, "`address` that serves other nodes, with mutual TLS")
 	flags.StringVar(&settings.metrics.Address, "metrics-listen", "", "`address` that serves /metrics, /healthz and /readyz, without TLS")
 	flags.BoolVar(&settings.metrics.ServesProfiles, "pprof", false, "also serve /debug/pprof on --metrics-listen, to whoever can connect there")

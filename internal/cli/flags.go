@@ -103,7 +103,7 @@ func addSizeLimitFlag(flags *pflag.FlagSet, limit **int64, name, usage string) {
 func addMountFlags(command *cobra.Command, options *client.MountOptions) {
 	flags := command.Flags()
 	addGenerationFlag(flags, &options.Generation)
-	flags.BoolVar(&options.ReadOnly, "read-only", false, "refuse writes")
+	flags.BoolVar(&options.ReadOnly, "read-only", false, "refuse commits and, if the executor has privilege, writes")
 	flags.BoolVar(&options.Complete, "complete", false, "wait until every byte is local, so that the mount needs no network")
 	flags.BoolVar(&options.Lazy, "lazy", false, "read on demand on any kernel, through the device server until the unmount")
 	command.MarkFlagsMutuallyExclusive("complete", "lazy")

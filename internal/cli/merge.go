@@ -13,7 +13,7 @@ func (a *app) newMergeCommand() *cobra.Command {
 	command := a.newClientCommand("merge WS", `Commit the changes of a checkpoint or a fork without a mount
 
 It merges, conflicts and gives results as the commit of a mount with those changes would.
-A proposal is deleted once it is merged, and stays after any failure.
+A proposal is deleted once all of it is merged, and stays after --path or any failure.
 Repeated merges of a fork are like successive commits of one mount.
 After exit 76, a repeat with the same --request-id gives the one true result.`,
 		`snapws merge notes --checkpoint "$id" --dry-run

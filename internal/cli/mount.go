@@ -162,7 +162,7 @@ func (a *app) newUnmountCommand() *cobra.Command {
 	var options client.UnmountOptions
 	command := a.newMountCallCommand("unmount DIR", `Remove a mount
 
-It refuses while there are uncommitted changes, or a process can still write there.`,
+It refuses while there are uncommitted changes, or a process uses the mount.`,
 		`snapws unmount /tmp/notes
 snapws unmount /tmp/notes --discard`,
 		func(ctx context.Context, executor *client.Client, arguments []string) error {

@@ -22,8 +22,8 @@ func (a *app) newTokenIssueCommand() *cobra.Command {
 	command := a.newCommand("issue", `Sign a token for the workspaces below a prefix
 
 It contacts no node. No right implies another: read covers ls, cat, log, diff, watch,
-export and the listings; write covers commits, create, fork, restore, tag and undelete;
-admin covers config, delete and purge.`,
+export, the listings and reading config; write covers commits, create, fork, restore, tag
+and undelete; admin covers changing config, delete and purge.`,
 		"export SNAPWS_TOKEN=$(snapws token issue --signing-key-file key.pem --subject api --prefix acme/ --allow read,write --ttl 1h)",
 		func(context.Context, []string) error {
 			if keyPath == "" || grant.Subject == "" || grant.Prefix == "" || len(rights) == 0 || ttl == 0 {

@@ -128,7 +128,7 @@ func (a *app) newConfigCommand() *cobra.Command {
 A flag replaces the workspace's globs of its kind, and leaves the other kinds as they
 are. An empty glob clears the kind. All flags apply together or not at all. These defaults always apply in addition:
 Git repositories and known databases are atomic, and __pycache__/,
-.pytest_cache/, .ninja_log and .ninja_deps are regenerable.`,
+.pytest_cache/, .ninja_log, .ninja_deps and directories with CACHEDIR.TAG are regenerable.`,
 		`snapws config notes
 snapws config notes --atomic 'index/' --exclude node_modules/ --exclude '*.tmp'
 snapws config notes --merge '*.log=union' --merge 'state.json=json'
@@ -183,7 +183,7 @@ snapws config notes --label owner=ana`,
 	addNameFlag(flags, &changes.GitCheckout, "git-checkout", "`MODE` is shared, or private to save only the refs and objects of a run that ends on another branch")
 	flags.StringArrayVar(&changes.GitShared, "git-shared", nil, "a private checkout saves paths matching `GLOB` from its work tree (repeatable)")
 	addNameFlag(flags, &profile, "profile", profileUsage)
-	flags.StringArrayVar(&changes.Exclude, "exclude", nil, "new paths matching `GLOB` are never saved (repeatable)")
+	flags.StringArrayVar(&changes.Exclude, "exclude", nil, "new paths matching `GLOB` are saved only by --save or with their atomic group (repeatable)")
 	flags.StringArrayVar(&changes.TrackReads, "track-reads", nil, "every new mount tracks its reads of paths matching `GLOB` (repeatable)")
 	flags.StringArrayVar(&mergeFlags, "merge", nil,
 		"`GLOB=MODE` merges matching paths as text, union, json, json-unordered or none; the last match applies (repeatable)")
