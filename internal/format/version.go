@@ -33,3 +33,6 @@ const IntermediateRelease = "53cc2b5"
 
 // PreviousRelease is the last release. Its newest version is StateVersion4.
 const PreviousRelease = "6d97976"
+
+// ReusedRequestMessage ends storage's refusal of a known request ID with other bytes. Below StateVersion5 a leader's encoding can cause that.
+const ReusedRequestMessage = "was already used for another operation"

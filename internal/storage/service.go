@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -187,6 +188,7 @@ func (s *service) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRe
 		ErasedIndex: s.erasedIndex.Load(), HasFreeSpace: status.IsRecovered && !s.isDiskFull.Load(), FenceIndex: global.GetFenceIndex(),
 		MayHaveLostChunks: s.mayHaveLostChunks(), ClusterEpoch: global.GetClusterEpoch(),
 		DemotedMemberId: configuration.GetDemotedId(), DownMemberIds: s.replica.ListDownMembers(), OutageCause: s.describeOutage(),
+		LacksPackSpace: s.packs.LacksSpace(), LogWriteNs: int64(s.replica.GetLogWriteDuration()),
 	}
 	if response.IsSoleInstance = isSoleInstance; request.GetKnownMembershipIndex() != 0 && status.IsRecovered {
 		response.PurgeCounter = state.NewPurgeCounter(global)
@@ -209,6 +211,8 @@ func (s *service) checkCaughtUp() error {
 		return consensus.ErrDiskFull
 	case !status.IsRecovered:
 		return errors.New("the log is catching up")
+	case s.replica.GetLogWriteDuration() > packstore.DiskTimeout:
+		return fmt.Errorf("the disk has not completed a write of the log within %s", packstore.DiskTimeout)
 	case !s.packs.IsRepaired():
 		return errors.New("packs are being repaired")
 	}

@@ -160,6 +160,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return api.runCells(ctx) })
 	group.Go(func() error { return api.runLeaderTasks(ctx) })
 	group.Go(func() error { return api.runVersionGate(ctx) })
+	group.Go(func() error { return api.reportUnreachableMembers(ctx) })
 	group.Go(func() error { return api.recordRevocations(ctx, revokedNames) })
 	group.Go(func() error { return api.runSettingsPoll(ctx) })
 	group.Go(func() error { return api.runKeyedSumUpgrade(ctx) })

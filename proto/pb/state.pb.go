@@ -2363,7 +2363,9 @@ type ResultRecord struct {
 	// A Result.
 	Result []byte `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	// Since version 4. The result is that of a commit, without the workspace and what the generation's record has.
-	IsAbridged    bool `protobuf:"varint,3,opt,name=is_abridged,json=isAbridged,proto3" json:"is_abridged,omitempty"`
+	IsAbridged bool `protobuf:"varint,3,opt,name=is_abridged,json=isAbridged,proto3" json:"is_abridged,omitempty"`
+	// Since version 5. Every leader gives the operation the same bytes, so a repeat must have operation_hash.
+	HasStableHash bool `protobuf:"varint,4,opt,name=has_stable_hash,json=hasStableHash,proto3" json:"has_stable_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2415,6 +2417,13 @@ func (x *ResultRecord) GetResult() []byte {
 func (x *ResultRecord) GetIsAbridged() bool {
 	if x != nil {
 		return x.IsAbridged
+	}
+	return false
+}
+
+func (x *ResultRecord) GetHasStableHash() bool {
+	if x != nil {
+		return x.HasStableHash
 	}
 	return false
 }
@@ -2858,12 +2867,13 @@ const file_state_proto_rawDesc = "" +
 	"\x0freported_ttl_ns\x18\x05 \x01(\x03R\rreportedTtlNs\"e\n" +
 	"\x15AcknowledgementRecord\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12%\n" +
-	"\x0eunresolved_ids\x18\x02 \x03(\fR\runresolvedIds\"n\n" +
+	"\x0eunresolved_ids\x18\x02 \x03(\fR\runresolvedIds\"\x96\x01\n" +
 	"\fResultRecord\x12%\n" +
 	"\x0eoperation_hash\x18\x01 \x01(\fR\roperationHash\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x1f\n" +
 	"\vis_abridged\x18\x03 \x01(\bR\n" +
-	"isAbridged\"Z\n" +
+	"isAbridged\x12&\n" +
+	"\x0fhas_stable_hash\x18\x04 \x01(\bR\rhasStableHash\"Z\n" +
 	"\n" +
 	"PackRecord\x12#\n" +
 	"\x04pack\x18\x01 \x01(\v2\x0f.snapws.v1.PackR\x04pack\x12'\n" +

@@ -2320,7 +2320,11 @@ type GetNodeStatusResponse struct {
 	// With known_membership_index, what GetPurgeCounter returns. Release 53cc2b5 leaves it unset.
 	PurgeCounter *PurgeCounter `protobuf:"bytes,74,opt,name=purge_counter,json=purgeCounter,proto3" json:"purge_counter,omitempty"`
 	// Only in cell 0. The other cells that this node knows, by index.
-	OtherCells    []*Membership `protobuf:"bytes,46,rep,name=other_cells,json=otherCells,proto3" json:"other_cells,omitempty"`
+	OtherCells []*Membership `protobuf:"bytes,46,rep,name=other_cells,json=otherCells,proto3" json:"other_cells,omitempty"`
+	// The disk lacks the space for a pack, which needs more than the log.
+	LacksPackSpace bool `protobuf:"varint,80,opt,name=lacks_pack_space,json=lacksPackSpace,proto3" json:"lacks_pack_space,omitempty"`
+	// For how long the current write of the log has been running, or 0.
+	LogWriteNs    int64 `protobuf:"varint,81,opt,name=log_write_ns,json=logWriteNs,proto3" json:"log_write_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2514,6 +2518,20 @@ func (x *GetNodeStatusResponse) GetOtherCells() []*Membership {
 		return x.OtherCells
 	}
 	return nil
+}
+
+func (x *GetNodeStatusResponse) GetLacksPackSpace() bool {
+	if x != nil {
+		return x.LacksPackSpace
+	}
+	return false
+}
+
+func (x *GetNodeStatusResponse) GetLogWriteNs() int64 {
+	if x != nil {
+		return x.LogWriteNs
+	}
+	return 0
 }
 
 type MeasureCapacityRequest struct {
@@ -3154,7 +3172,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x11known_fence_index\x18\x05 \x01(\x04R\x0fknownFenceIndex\x12'\n" +
 	"\x0fis_linearizable\x18\x06 \x01(\bR\x0eisLinearizable\x12\x1a\n" +
 	"\binstance\x18\a \x01(\tR\binstanceB\x19\n" +
-	"\x17_known_revocation_index\"\xa3\a\n" +
+	"\x17_known_revocation_index\"\xef\a\n" +
 	"\x15GetNodeStatusResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.snapws.v1.NodeStatusR\x04node\x125\n" +
 	"\n" +
@@ -3183,7 +3201,10 @@ const file_storage_proto_rawDesc = "" +
 	"\x10is_sole_instance\x18I \x01(\bR\x0eisSoleInstance\x12<\n" +
 	"\rpurge_counter\x18J \x01(\v2\x17.snapws.v1.PurgeCounterR\fpurgeCounter\x126\n" +
 	"\vother_cells\x18. \x03(\v2\x15.snapws.v1.MembershipR\n" +
-	"otherCells\"7\n" +
+	"otherCells\x12(\n" +
+	"\x10lacks_pack_space\x18P \x01(\bR\x0elacksPackSpace\x12 \n" +
+	"\flog_write_ns\x18Q \x01(\x03R\n" +
+	"logWriteNs\"7\n" +
 	"\x16MeasureCapacityRequest\x12\x1d\n" +
 	"\n" +
 	"load_bytes\x18\x01 \x01(\x03R\tloadBytes\"\x8b\x01\n" +

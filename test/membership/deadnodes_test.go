@@ -128,3 +128,36 @@ func TestOutageNamesTheAwaitedNodeAndEndsWithMaxStaleDisks(t *testing.T) {
 	f.waitForService()
 	f.waitForStatus("the problem is gone", func(status client.ClusterStatus) bool { return status.Leader != "" && status.Problem == "" })
 }
+
+func TestCheckStopDoesNotCountAHungLog(t *testing.T) {
+	f := startFixture(t, testcluster.Config{StorageCount: 3, ExecutorCount: 1})
+	f.waitForCheckStop(0, `"remaining"`, "storage-0")
+	blocked := f.Storage[1].BlockAt("consensus.write-log")
+	testcluster.WaitUntil(t, "the write is overdue", func() bool {
+		output, exitCode := f.RunCLI(f.Executors[0], "cluster", "check-stop", "storage-0", "--json")
+		return exitCode == 75 && (strings.Contains(output, "storage-1 has a hung disk") || strings.Contains(output, "storage-1 is recovering"))
+	})
+	blocked.Disable()
+	f.waitForCheckStop(0, `"remaining"`, "storage-0")
+}
+
+func TestOverrideNeedsTheDemotedVoterToBeNamed(t *testing.T) {
+	f := startFixture(t, testcluster.Config{StorageCount: 5, ExecutorCount: 1, StorageFlags: []string{"--down-timeout=2s"}})
+	f.Create("saved", "")
+	f.Storage[4].Kill()
+	f.waitForMembership(f.Storage[4], "demoted")
+	f.Storage[3].Kill()
+	f.waitForService() // The three others have then stored the demotion.
+	restartTogether(f.Storage[:3]...)
+	f.waitForStatus("the advice names both", func(status client.ClusterStatus) bool {
+		return strings.Contains(status.Problem, "declare-lost storage-3 storage-4")
+	})
+	arguments := []string{"cluster", "declare-lost", "--json", "--identity-dir", f.Storage[0].IdentityDirectory, "--accept-data-loss", "storage-3"}
+	output, exitCode := f.RunCLI(f.Executors[0], arguments...)
+	require.Equal(t, 1, exitCode)
+	require.Contains(t, output, "demoted voter")
+	_, exitCode = f.RunCLI(f.Executors[0], append(arguments, "storage-4")...)
+	require.Zero(t, exitCode)
+	f.Storage[0].Restart()
+	f.waitForService()
+}

@@ -189,3 +189,16 @@ func TestLeaderThatAloneStopsApplyingHandsOver(t *testing.T) {
 		s.expect(e.process.status.IsLeader, "the member that applies leads")
 	})
 }
+
+func TestNewLeaderContinuesTheTimeTowardsADemotion(t *testing.T) {
+	const demotionTicks = uint64(time.Hour / replica.TickInterval)
+	runConfiguredScript(t, func(s *simulation) { s.demotionTicks = demotionTicks }, func(s *simulation, a, _, _, d, e *node) {
+		e.crash()
+		a.process.core.ReportUnresponsive(e.id, demotionTicks)
+		s.runFor(2 * time.Second)
+		s.expect(a.identity.GetConfiguration().GetDemotedId() == 0, "the leader has not waited for E itself")
+		a.process.core.ReportUnresponsive(d.id, demotionTicks)
+		a.process.core.ReportUnresponsive(e.id, demotionTicks)
+		s.waitUntil("E is demoted, and not D, which answers", func() bool { return a.identity.GetConfiguration().GetDemotedId() == e.id })
+	})
+}

@@ -6,9 +6,17 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	// maxLogWriteDuration is also the time after which a stuck leader hands over.
+	maxLogWriteDuration = 2 * time.Second
+	// maxApplyLag is on the log clock. It exceeds statusTimeout, within which the nodes answer at different times, and the interval of a tick.
+	maxApplyLag = 10 * time.Second
 )
 
 // CheckStop fails as Unavailable unless a majority of the voters keeps serving while the named storage nodes are stopped.
@@ -79,8 +87,12 @@ func describeUnfitVoter(node *pb.NodeStatus, response, leader *pb.GetNodeStatusR
 		return "is demoted"
 	case isDown || response.GetLeaderId() == 0:
 		return "is not connected to the leader"
-	case !response.GetHasFreeSpace():
+	case !response.GetHasFreeSpace() || response.GetLacksPackSpace():
 		return "has a full disk"
+	case time.Duration(response.GetLogWriteNs()) > maxLogWriteDuration:
+		return "has a hung disk"
+	case time.Duration(leader.GetClock()-response.GetClock()) > maxApplyLag:
+		return "is behind the leader"
 	}
 	return ""
 }

@@ -3,6 +3,7 @@ package storageclient
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,6 +21,9 @@ func TestCheckStopCountsOnlyVotersThatCanServe(t *testing.T) {
 		"n3 is not connected to the leader": func(r responses) { r[0].DownMemberIds = []uint64{3} },
 		"n2 is not connected to the leader": func(r responses) { r[1].LeaderId = 0 },
 		"n3 has a full disk":                func(r responses) { r[2].HasFreeSpace = false },
+		"n2 has a full disk":                func(r responses) { r[1].LacksPackSpace = true },
+		"n3 has a hung disk":                func(r responses) { r[2].LogWriteNs = int64(3 * time.Second) },
+		"n2 is behind the leader":           func(r responses) { r[0].Clock, r[2].Clock = int64(time.Minute), int64(time.Minute) },
 		"2 of the 4 voters would serve, and 3 are required": func(r responses) {
 			r[0].Membership.Members[2].Status = pb.MemberStatus_MEMBER_STATUS_JOINING
 		},

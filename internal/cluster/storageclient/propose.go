@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"net/http/httptrace"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -100,6 +102,9 @@ func (c *Client) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.P
 			continue
 		}
 		refusal := apierror.FromProto(result.GetError())
+		if result.GetFormatVersion() < format.StateVersion5 && strings.HasSuffix(result.GetError().GetMessage(), format.ReusedRequestMessage) {
+			return nil, apierror.New(apierror.OutcomeUnknown, "%sa leader of an earlier release does not recognize the repeat: upgrade it", UnknownOutcomePrefix)
+		}
 		if apierror.HasCode(refusal, apierror.UploadExpired) {
 			_ = c.Refresh(ctx) // A stale membership is one cause. If this fails, the next refusal refreshes again.
 		}

@@ -155,6 +155,7 @@ type Node struct {
 	applied         atomic.Pointer[appliedVersion]
 	status          atomic.Pointer[statusVersion]
 	known           atomic.Pointer[pb.KnownConfiguration]
+	logWriteTime    atomic.Pointer[time.Time] // nil between writes
 	downIDs         atomic.Pointer[[]uint64]
 	awaitedIDs      atomic.Pointer[[]uint64]
 	hasOwnerFile    atomic.Bool
@@ -239,8 +240,10 @@ func loadNode(ctx context.Context, config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	if isKnownStored { // This repairs a damaged copy, and allocates a missing one before the disk fills up.
-		if err := writeKnown(config.IdentityDirectory, config.NodeID, known); err != nil {
+		if err := writeKnown(config.IdentityDirectory, config.NodeID, known); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 			slog.Warn("cannot rewrite the known membership", "error", err)
+		} else if err != nil { // The next change of the membership, which a dead voter causes, would stop the node.
+			return nil, fmt.Errorf("identity directory %q must be writable: %w", config.IdentityDirectory, err)
 		}
 	}
 	if known, err = n.applyOverride(ctx, known, applied); err != nil {
@@ -472,6 +475,11 @@ func (n *Node) GiveUpLeadership(ctx context.Context, excludedIDs ...uint64) {
 // EnableDemotion makes this node, while it leads, demote a voter that is unresponsive for timeout. Every member must support format version 4.
 func (n *Node) EnableDemotion(ctx context.Context, timeout time.Duration) {
 	n.post(ctx, func() { n.core.EnableDemotion(uint64(max(timeout, 0) / replica.TickInterval)) })
+}
+
+// ReportUnresponsive tells a leader that a member has answered nobody for duration, which may have begun under an earlier leader.
+func (n *Node) ReportUnresponsive(ctx context.Context, memberID uint64, duration time.Duration) {
+	n.post(ctx, func() { n.core.ReportUnresponsive(memberID, uint64(duration/replica.TickInterval)) })
 }
 
 // read is a ReadIndex call that waits for the leader's confirmation.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -234,4 +235,14 @@ func TestWaitForOtherLeader(t *testing.T) {
 	c.kill(leader)
 	c.setElectionsPaused(false)
 	require.NotEqual(t, leaderID, <-nextID)
+}
+
+func TestNodeDoesNotStartWithoutAWritableIdentity(t *testing.T) {
+	c := newTestCluster(t, 1, nil)
+	m := c.members[0]
+	c.stop(m)
+	path := filepath.Join(m.config.IdentityDirectory, identityCopyFileName)
+	require.NoError(t, errors.Join(os.Remove(path), os.Mkdir(path, 0o700))) // Not even root can write to it.
+	_, err := Open(t.Context(), m.config)
+	require.ErrorContains(t, err, "must be writable")
 }

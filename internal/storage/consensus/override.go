@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/internal/platform/durable"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
@@ -54,13 +55,31 @@ func DeclareLost(identityDirectory string, memberNames []string) error {
 	return writeIdentity(identityDirectory, overrideFileName, override)
 }
 
-// CheckLost fails if DeclareLost would, or if one of the named members answers client.
+// CheckLost fails if DeclareLost would, if one of the named members answers client, or if the override would wait for a demoted voter that does not.
 func CheckLost(ctx context.Context, client *http.Client, identityDirectory string, memberNames []string) error {
 	override, err := planOverride(identityDirectory, memberNames)
 	if err != nil {
 		return err
 	}
-	return probeLostMembers(ctx, client, override)
+	if err := probeLostMembers(ctx, client, override); err != nil {
+		return err
+	}
+	identity, err := readKnown(identityDirectory)
+	configuration := override.GetKnown().GetConfiguration()
+	demoted := redundancy.FindMember(configuration.GetMembership(), configuration.GetDemotedId())
+	isLost := slices.Contains(slices.Concat(override.GetKnown().GetLostIds(), identity.GetKnown().GetLostIds()), demoted.GetId())
+	if err != nil || demoted == nil || isLost || demoted.GetId() == override.GetNodeId() || isAnswering(ctx, client, demoted) {
+		return err
+	}
+	return fmt.Errorf("%w: the override would wait for the demoted voter %q, which does not answer: start it, or name it too",
+		ErrInvalidMembership, demoted.GetName())
+}
+
+func isAnswering(ctx context.Context, client *http.Client, member *pb.Member) bool {
+	ctx, cancel := context.WithTimeout(ctx, lostProbeTimeout)
+	defer cancel()
+	status, _ := pbconnect.NewStorageServiceClient(client, "https://"+member.GetAddress()).GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
+	return status.GetNode().GetName() == member.GetName()
 }
 
 // planOverride adds the named members to those of a valid override that has not been applied yet.
@@ -110,16 +129,13 @@ func checkOverrideScope(override *pb.ConsensusIdentity, known *pb.KnownConfigura
 
 // probeLostMembers fails if a member that override declares lost answers at its address, under its name.
 func probeLostMembers(ctx context.Context, client *http.Client, override *pb.ConsensusIdentity) error {
-	ctx, cancel := context.WithTimeout(ctx, lostProbeTimeout)
-	defer cancel()
 	probes, ctx := errgroup.WithContext(ctx)
 	for _, member := range override.GetKnown().GetConfiguration().GetMembership().GetMembers() {
 		if !slices.Contains(override.GetKnown().GetLostIds(), member.GetId()) {
 			continue
 		}
 		probes.Go(func() error {
-			status, _ := pbconnect.NewStorageServiceClient(client, "https://"+member.GetAddress()).GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
-			if status.GetNode().GetName() != member.GetName() {
+			if !isAnswering(ctx, client, member) {
 				return nil
 			}
 			return fmt.Errorf("storage node %q is not lost: it answers at %q", member.GetName(), member.GetAddress())

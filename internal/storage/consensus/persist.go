@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -30,6 +31,9 @@ const (
 // persistWrites makes all queued writes durable, with one fsync unless they install a snapshot.
 func (n *Node) persistWrites(ctx context.Context, writes []*replica.Write) error {
 	start := time.Now()
+	n.logWriteTime.Store(&start)
+	defer n.logWriteTime.Store(nil)
+	failpoint.Reach("consensus.write-log")
 	for _, write := range writes {
 		if write.Known != nil {
 			if err := writeKnown(n.config.IdentityDirectory, n.config.NodeID, write.Known); err != nil {
@@ -49,6 +53,14 @@ func (n *Node) persistWrites(ctx context.Context, writes []*replica.Write) error
 	logSyncSeconds.Observe(time.Since(start).Seconds())
 	n.post(ctx, func() { n.core.MarkSynced(len(writes)) })
 	return nil
+}
+
+// GetLogWriteDuration returns for how long the current write of the log has been running, or 0. Heartbeats and apply do not wait for that write.
+func (n *Node) GetLogWriteDuration() time.Duration {
+	if start := n.logWriteTime.Load(); start != nil {
+		return time.Since(*start)
+	}
+	return 0
 }
 
 func (n *Node) installSnapshot() error {

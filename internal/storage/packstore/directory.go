@@ -65,7 +65,7 @@ type shardDirectory struct {
 
 func openShardDirectory(fileSystem vfs.FS, path string, onDamage func()) (*shardDirectory, error) {
 	d := &shardDirectory{
-		fs: fileSystem, path: path, onDamage: onDamage, monitor: diskMonitor{timeout: defaultDiskTimeout, startTimes: map[*time.Time]struct{}{}},
+		fs: fileSystem, path: path, onDamage: onDamage, monitor: diskMonitor{timeout: DiskTimeout, startTimes: map[*time.Time]struct{}{}},
 		isLocked: map[pack.ShardID]bool{}, isDamaged: map[pack.ShardID]bool{}, storedClocks: map[pack.ShardID]int64{}, owners: map[pack.ShardID]string{},
 	}
 	d.allocationTrials.Interval = allocationTrialInterval

@@ -129,6 +129,27 @@ func (s *Store) probePeers(parent context.Context) {
 	}
 }
 
+// ListUnreachableMembers returns, by ID, for how long no node that this one reaches has reached each such member.
+func (s *Store) ListUnreachableMembers() map[uint64]time.Duration {
+	s.peers.mutex.Lock()
+	defer s.peers.mutex.Unlock()
+	durations := map[uint64]time.Duration{}
+	for nodeID, state := range s.peers.states {
+		if state.status == nil {
+			durations[nodeID] = time.Since(state.seenTime)
+		}
+	}
+	return durations
+}
+
+// LacksSpace reports whether this node's last probe of itself found no room for a pack.
+func (s *Store) LacksSpace() bool {
+	s.peers.mutex.Lock()
+	defer s.peers.mutex.Unlock()
+	status := s.peers.states[s.config.NodeID].status
+	return status != nil && status.ReserveBytes != nil
+}
+
 // clusterView is the input of placement.
 type clusterView struct {
 	membership   *pb.Membership

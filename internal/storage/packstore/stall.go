@@ -7,8 +7,8 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 )
 
-// defaultDiskTimeout is the duration of one file operation from which the disk counts as hung.
-const defaultDiskTimeout = 15 * time.Second
+// DiskTimeout is the duration of one file operation from which the disk counts as hung.
+const DiskTimeout = 15 * time.Second
 
 // diskMonitor has the start times of the file operations in progress. A node with a hung disk
 // still answers probes, so without it the others would go on choosing it for reads and writes.

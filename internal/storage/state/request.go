@@ -58,8 +58,9 @@ func (t *transaction) execute(r request) *pb.Result {
 	}
 	hash := r.computeOperationHash()
 	if record := getRecord[pb.ResultRecord](&t.store, makeKey(tableResult, r.RequestId)); record != nil {
-		if !bytes.Equal(record.OperationHash, hash) {
-			return newRefusal(apierror.New(apierror.InvalidArgument, "request ID %x was already used for another operation", r.RequestId))
+		// A leader of an earlier release may have encoded the same operation in another order. Neither answer writes, so replicas stay equal.
+		if record.HasStableHash && !bytes.Equal(record.OperationHash, hash) {
+			return newRefusal(apierror.New(apierror.InvalidArgument, "request ID %x %s", r.RequestId, format.ReusedRequestMessage))
 		}
 		return t.readResult(r, record)
 	}

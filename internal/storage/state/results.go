@@ -13,7 +13,7 @@ import (
 // See journal/state-size.md.
 
 func (t *transaction) recordResult(r request, operationHash []byte, result *pb.Result) {
-	record, kind := &pb.ResultRecord{OperationHash: operationHash}, timerResult
+	record, kind := &pb.ResultRecord{OperationHash: operationHash, HasStableHash: t.isActive(format.StateVersion5)}, timerResult
 	var owner []byte // Storage nodes acknowledge nothing.
 	if r.GetUpdatePack() == nil && r.GetCompactWorkspace() == nil {
 		owner = append(encodeNumber(t.global.Index), r.Session...)

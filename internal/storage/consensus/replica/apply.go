@@ -72,9 +72,9 @@ func NewCommandEntry(command []byte) *raftpb.Entry {
 	return &raftpb.Entry{Data: append([]byte{payloadCommand}, command...)}
 }
 
-// EncodeCommandEntry is NewCommandEntry for the encoding of command, without the copy.
+// EncodeCommandEntry is NewCommandEntry for the encoding of command, without the copy. Each attempt of a command gets the same bytes.
 func EncodeCommandEntry(command proto.Message) (*raftpb.Entry, error) {
-	data, err := proto.MarshalOptions{}.MarshalAppend([]byte{payloadCommand}, command)
+	data, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte{payloadCommand}, command)
 	return &raftpb.Entry{Data: data}, err
 }
 

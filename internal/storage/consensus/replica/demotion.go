@@ -28,6 +28,13 @@ func (r *Replica) EnableDemotion(timeoutTicks uint64) {
 	r.demotionTicks = max(timeoutTicks, electionTicks)
 }
 
+// ReportUnresponsive counts tickCount towards the demotion of id, once this leader has itself waited for that member in vain.
+func (r *Replica) ReportUnresponsive(id, tickCount uint64) {
+	if voter := r.peers[id]; voter != nil && voter.unresponsiveTicks > pollWaitTicks {
+		voter.unresponsiveTicks = max(voter.unresponsiveTicks, tickCount)
+	}
+}
+
 func (r *Replica) isOverridePending() bool {
 	return slices.ContainsFunc(r.known.GetLostIds(), func(id uint64) bool { return findMember(r.known.GetConfiguration(), id) != nil })
 }
