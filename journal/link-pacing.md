@@ -51,3 +51,20 @@ Delayed ACKs between virtual machines took up to 49 ms, so the threshold is now 
 Re-encoding lost its own feedback on the latency of probes, since this pacer covers its transfers too.
 
 Resuming at 70% of the throughput instead of 50% gained nothing on links capped at 400 Mbit/s (11.4 and 10.5 s, against 11.1 and 10.9), and raised the simulated queue to 246 ms. It stays at half.
+
+## Every response is paced
+
+The exemptions [cost elections](bugs/cold-reads-stop-commits.md). One machine does reproduce a full queue if the rate limit is in a router's network namespace, because forwarding detaches a packet from its socket.
+There, 48 cold runs on 12 executors read files of 200 kB from three nodes with 100 Mbit/s and a queue of 200 ms:
+
+| | new terms in 30 s | longest gap between another workspace's commits |
+| --- | --- | --- |
+| 6d97976 | 4 to 22 | 21 to 26 s |
+| every response paced beyond 4 KiB, one run | 0 | 0.4 s |
+
+The second run sent 743 MB, which is 66% of the links' rate.
+
+- **Shares instead of priorities.** Calls, waiting reads and bulk transfers have 4, 4 and 1 waiters at the limiter. Strict priority was rejected on paper: bulk reads end after 10 s without a byte, and repair would stop.
+- **Calls during a pause.** They must pass, because a follower also pauses for a dead leader, and route probes are 9 kB. My first version let them pass at the current rate.
+  With only responses of 60 kB, the simulated queue then reached 311 ms, against 206 ms for bulk reads. At 1 MiB/s it reaches 220 ms.
+- **Call streams** are not paced, since a reply that waits would hold up those behind it. Their one large part that is optional, a mount's difference, is left out while other transfers wait. The executor then reads it from any replica.

@@ -1,16 +1,11 @@
 # Tags count in no quota
 
-**Symptom.** Under a quota of 1 byte, a token with `write` added 30 tags of about 240 bytes, and the usage stayed at 149 bytes. Nothing is lost.
-By reading the code, labels, path rules and the results of request IDs are not counted either.
-
-| record | bound |
-| --- | --- |
-| tags | 256 for each generation, so about 130 KB, and a generation counts as about 200 bytes |
-| labels, path rules | 16 KiB and 256 globs of each kind, for each workspace. They need `admin`, and a fork copies the rules. |
-| results of request IDs | the token's call rate, for the retention |
-
-**Cause.** `metadata_bytes` has the rows and generation records that a commit writes. `setTag` and the others neither add to it nor check the quota.
-
-**Why it is open.** Counting them changes how the log is applied, and each needs a mark that tells a counted record from one of an earlier version.
-
-**Test.** The expected failure `TestQuotaBoundsTags`.
+- **Status:** fixed for tags, labels and path rules, from format version 5. Open for the results of request IDs.
+- **Symptom:** Under a quota of 1 byte, a token with `write` added 30 tags of about 240 bytes, and the usage stayed at 149 bytes. Each fork also copied up to a megabyte of path rules. Nothing is lost.
+- **Cause:** `metadata_bytes` had only the rows and generation records that a commit writes.
+- **Fix:** A tag counts in its generation's record, and a ninth byte in its value tells it from an earlier one. The workspace's record has the sizes of its labels and rules.
+  Labels count from their next change, and rules from the next write of that record, so no migration is needed.
+- **Cost:** `tag` is refused at the limit of bytes.
+- **What is open:** The result of a request ID stays for the retention, also that of a call which changes nothing. Only the token's call rate bounds those.
+  Counting them would refuse the commits without changes that a tenant at its limit can make today.
+- **Tests:** `TestTagsCountSinceVersion5`, `TestRulesAndLabelsCountInEachFork`, and `TestQuotaBoundsTags`, which has the expected failure for request IDs.

@@ -24,6 +24,9 @@ const (
 	MaxConcurrentCalls = 4096
 	// maxCallsBeforeMount leaves the other calls to the runs that have begun, so that an overload refuses new runs and fails no finished one.
 	maxCallsBeforeMount = 3072
+	// maxWatches is a limit of its own, because a watch can be idle for days.
+	maxWatches  = 4096
+	watchMethod = "Watch"
 	// A call ends this long before the caller's deadline, at most, so that the caller receives the verdict:
 	// only the server knows whether a request can still be applied.
 	maxDeadlineMargin     = 250 * time.Millisecond
@@ -50,11 +53,12 @@ type trackerKey struct{ prefix, requestID string }
 type Table struct {
 	config Config
 
-	mutex        sync.Mutex
-	runningCount int
-	isStopping   bool
-	running      sync.WaitGroup
-	trackers     map[trackerKey]*progress.Tracker
+	mutex sync.Mutex
+	// runningCount excludes the calls of watchCount.
+	runningCount, watchCount int
+	isStopping               bool
+	running                  sync.WaitGroup
+	trackers                 map[trackerKey]*progress.Tracker
 }
 
 // New returns an empty Table.
@@ -110,7 +114,7 @@ func (t *Table) runCall(ctx context.Context, spec connect.Spec, header http.Head
 	if err := t.admit(method, key, tracker); err != nil {
 		return err
 	}
-	defer t.finish(key, tracker)
+	defer t.finish(method, key, tracker)
 	return t.config.ExplainFailure(call(ctx))
 }
 
@@ -120,12 +124,13 @@ func (t *Table) admit(method string, key trackerKey, tracker *progress.Tracker) 
 	if t.isStopping {
 		return apierror.New(apierror.Unavailable, "the %s is stopping", t.config.Role)
 	}
-	if t.runningCount == MaxConcurrentCalls {
-		return apierror.New(apierror.Busy, "the %s is serving its limit of %d calls", t.config.Role, MaxConcurrentCalls)
+	count, maxCount, noun := t.selectCount(method)
+	if *count == maxCount {
+		return apierror.New(apierror.Busy, "the %s is serving its limit of %d %s", t.config.Role, maxCount, noun)
 	} else if method == "Mount" && t.runningCount >= maxCallsBeforeMount {
 		return apierror.New(apierror.Busy, "the %s is serving %d calls, and takes no new mount from %d on", t.config.Role, t.runningCount, maxCallsBeforeMount)
 	}
-	t.runningCount++
+	*count++
 	t.running.Add(1)
 	t.config.RunningCalls.Inc()
 	if key.requestID != "" && t.trackers[key] == nil {
@@ -134,10 +139,19 @@ func (t *Table) admit(method string, key trackerKey, tracker *progress.Tracker) 
 	return nil
 }
 
-func (t *Table) finish(key trackerKey, tracker *progress.Tracker) {
+// selectCount returns the count that includes the calls of method, which the mutex guards, and its limit.
+func (t *Table) selectCount(method string) (count *int, maxCount int, noun string) {
+	if method == watchMethod {
+		return &t.watchCount, maxWatches, "watches"
+	}
+	return &t.runningCount, MaxConcurrentCalls, "calls"
+}
+
+func (t *Table) finish(method string, key trackerKey, tracker *progress.Tracker) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.runningCount--
+	count, _, _ := t.selectCount(method)
+	*count--
 	t.running.Done()
 	t.config.RunningCalls.Dec()
 	if t.trackers[key] == tracker {

@@ -19,6 +19,7 @@ func TestMountsLeaveCallsForBegunRuns(t *testing.T) {
 			}
 		}
 	}
+	require.Equal(t, 4096, countAdmitted("Watch"), "idle watches take none of the other calls")
 	require.Equal(t, 3072, countAdmitted("Mount"))
 	require.Equal(t, 1024, countAdmitted("Commit"))
 }

@@ -1,0 +1,77 @@
+# Budgets for the work of one request
+
+## Problem
+
+Limits counted items: paths, workspaces, calls. Testers, which are models, sent valid requests whose items were expensive. One stopped a cell for good, and others took gigabytes.
+The rule is now that work is charged in bytes or steps before it is done, and that a tenant holds or waits for only a share of each budget (`platform/keyedsemaphore`).
+
+## Globs in apply
+
+A log of version 4 may hold an entry that takes 45 minutes, and one replica may have finished it. So the new build must reach the same result, sooner.
+
+| option | verdict |
+| --- | --- |
+| Charge the product of both lengths at every version | Replicas of two builds would disagree. Rejected on paper. |
+| The same, from version 5 | A stopped cell cannot raise its version. A harmless pattern of 200 bytes would also conflict on 10,000 paths. |
+| Limit the wildcards of a glob | `*aaaa…` has one wildcard and 250 active states. It would refuse long lists of extensions too. |
+| A lazy deterministic automaton | Fast for the tester's pattern, and no better for `*a????…`. Rejected on paper. |
+| **Resume after the directories that sorted paths share, and count the states visited** | Chosen. A path then costs its name, not its length. |
+
+Go's `regexp` cannot resume, and its step count could change with the compiler's version. So `pathglob` has its own automaton, which a test compares with the former translation.
+
+| one match, `BenchmarkMatch` | regular expression | automaton |
+| --- | --- | --- |
+| `**/*.{md,txt}` | 812 ns | 911 ns |
+| Git's checkout files | 402 ns | 296 ns |
+| the tester's pattern, on 210 bytes | 2.7 ms | 1.8 ms |
+
+The tester's commit takes 0.15 s in storage instead of over five minutes. The worst entry of version 4, with 65,536 names of 255 bytes, would still take about two minutes, once.
+
+**A wrong guess:** that every valid pattern has one meaning in both. The comparison found that the translation closes a class at a leading `]`. Stored rules may rely on that, so those patterns keep the regular expression, and are charged the product.
+
+## A namespace's share of the log
+
+A bounded entry can still take 0.2 s, and 256 may be in the log. The leader now estimates each command in records, and a namespace has 32,768 in flight.
+
+- A limit on all commits with globs was rejected on paper, because atomic groups give them to ordinary jobs.
+- Measuring apply afterwards lets the first burst through.
+- So the leader tries the preconditions outside apply, for 2,048 steps. A commit that needs more runs alone in its namespace.
+
+Imports have no name yet, and share one budget. A commit waits for as long as its attempt lasts: a timeout of its own would have lost its position in the queue.
+
+## Patches
+
+| option | verdict |
+| --- | --- |
+| Call a file of over a million lines binary | A table of 30 MB would lose its patch. |
+| One hunk for everything between the first and last change | Two distant edits would give 60 MB. |
+| Give the library one segment at a time | Its hunks can end without context, which `git apply` takes for the end of the file. |
+| **An anchored comparison in windows, with its own writer of hunks** | Chosen: 195 MiB instead of 1.5 GiB, for 15 million lines. |
+
+## Listings and differences
+
+Only the read shows a list's size. Waiting for each page's memory can deadlock. Streaming the pages through would need a pin and a resumable read, and would hold a storage node's slot for a stalled client.
+So pages are charged as they arrive, without waiting. A call that runs out only measures the rest, waits for the whole, and reads again. An idle server reads once.
+
+## Merges
+
+- **The mount store.** A file of its own for each ancestor would have been outside the mirror and the eraser. Pieces of 256 KiB inside the store, for any value above 1 MiB, change no caller.
+  Twelve merges of 20 MB now peak at 368 MB under a limit of 512.
+- **Turns.** Waiting inside `reserveMemory` can deadlock, because a merge takes memory before and during its reservation. A merge waits once instead, before it holds anything, for an estimate of the whole.
+- **The comparison** has a budget whose holders wait for nothing. Its lines now share the file's memory. The constants come from the peak of the live heap and stacks:
+
+| one edit on each side of | file, MB | peak, MB | first estimate, MB |
+| --- | --- | --- | --- |
+| a million equal lines; distinct ones | 2; 6 | 161; 187 | 320 |
+| 200,000 lines of 100 bytes | 19 | 29 | 112 |
+| YAML with 300,000 keys; 1.9 million values | 3 | 121; 310 | 146; 463 |
+| TOML with a million dots in its keys | 1 | 381 | 976, since halved |
+| JSON with 500,000 keys, as text; by keys | 5 | 58; 387 | 52; 325, since raised |
+| CSV with 2 million fields in a row | 1 | 83 | 122 |
+
+## What is not bounded
+
+- The manifests that calls hold, and the changes of one generation in a watch.
+- The time that path rules take on the executor or gateway: 256 costly globs can take seconds for each long path. It holds no lock that other calls need.
+- The window of a `zstd` archive, up to 128 MiB for each upload.
+- The time of the TOML parser, which is quadratic: 1.9 s for 30,000 keys.
