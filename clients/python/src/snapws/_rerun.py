@@ -336,7 +336,7 @@ class _Run:
         # The first call can get the answer to an earlier request, which a checkpoint or the work itself has left.
         try:
             result = yield from send_commit()
-        except errors.UnavailableError as error:
+        except (errors.UnavailableError, errors.InvalidArgumentError) as error:
             if not error._concerns_earlier_request:
                 raise
         else:
