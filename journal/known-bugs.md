@@ -15,10 +15,8 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - Python's timeout [does not interrupt one blocked `read`](bugs/python-put-outlasts-its-timeout.md) of an upload's input other than a pipe.
 - An upload whose input ends up to 1 s before its timeout [can be `unavailable`](bugs/python-put-outlasts-its-timeout.md) with healthy storage.
 - An ended Python mount or `KeepRenewed` [still acts on the next mount at its path](bugs/block-exit-unmounted-a-successor.md) under an earlier release's executor. Under any, its lock can delay that mount's cleanup and expiry for a minute.
-- A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if neither the base nor a side parses, as with a template.
-- An absolute link to the mount's root, or one that returns through a link outside it, [does not make its target tracked](bugs/absolute-link-is-not-tracked.md).
-- On the copy backend, or without the kernel's reference counts, `unmount` [can miss an overlay that has the mount as a layer](bugs/unmount-misses-an-overlay-layer.md).
-- A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).
+- A majority that returns without its logs [continues without the override](bugs/empty-majority-is-not-fenced.md) (E5).
+- A file that was edited and then rotated is [dropped by `--theirs` without `--deletions`](bugs/choice-drops-a-rotated-file.md).
 - An executor that is paused or cut off while every storage node is replaced [needs a new `members.json`](bugs/executors-miss-a-quick-replacement.md) (E13).
 - A `--lazy` mount that starts [while the device server is paused](bugs/paused-device-server-stalls-mounts.md) can delay a download of its workspace.
 - After an executor's disk is lost, a mount point [denies access](bugs/mount-point-stays-closed.md) until the next mount there.

@@ -1,7 +1,10 @@
 package fault
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +14,7 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-// This file has the expected failures that need a disk which can lose power.
+// This file has the expected failures that need a disk which can lose power or fail a write.
 
 // The run outlives its executor, as during an orderly shutdown, and its file reaches the disk.
 func TestCleanRebootRefusesAFileThatOutlivedTheExecutor(t *testing.T) {
@@ -25,6 +28,28 @@ func TestCleanRebootRefusesAFileThatOutlivedTheExecutor(t *testing.T) {
 	expectedfailure.Run(t, "check-for-torn-files-refuses-too-much", `^base_damaged: .* is fenced`, func() error {
 		if _, err := f.commit(path); err != nil {
 			return fmt.Errorf("%w: %w", client.GetCode(err), err)
+		}
+		return nil
+	})
+}
+
+func TestFailedWriteThatAnotherProgramSawIsCommitted(t *testing.T) {
+	f := newDiskFixture(t, testcluster.Copy, "ext4")
+	thin := f.attachThinDisk()
+	mount, err := f.executor.Client.Mount(t.Context(), "ws", filepath.Join(thin.mountPoint, "run"), client.MountOptions{})
+	require.NoError(t, err)
+	f.executor.Stop()
+	f.runScript(mount.Path, "seq 300 | xargs touch") // So many files take a syncfs.
+	f.runScript(mount.Path, "head -c 1M /dev/zero >lost; sync -f .; yes | head -c 1M | dd of=lost conv=notrunc status=none")
+	f.failWriteback(thin, []string{"--file-system", thin.mountPoint}, mount.Path+"/lost")
+	// This stands in for the eviction of the inode, which drops its own record of the error and the pages that were not written.
+	f.runScript(mount.Path, "sync lost || true; dd if=lost iflag=nocache count=0 status=none")
+	f.executor.Restart()
+	expectedfailure.Run(t, "media-error-leaves-no-record", `^the commit saved zeros`, func() error {
+		if _, err := f.commit(mount.Path); err != nil {
+			require.ErrorIs(t, err, client.ErrBaseDamaged)
+		} else if strings.Contains(f.runScript(f.mountHead(), "cat lost"), "\x00") {
+			return errors.New("the commit saved zeros in place of the run's bytes")
 		}
 		return nil
 	})

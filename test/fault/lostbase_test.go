@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -39,6 +40,7 @@ func TestChangesOfAMountWhoseBaseIsLostAreReadable(t *testing.T) {
 	for range 2 {
 		executor.Restart()
 		_, err := executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{ToFork: "rescued"})
+		expectedfailure.Run(t, "expired-lease-and-power-loss-strand-changes", `the changed files are under`, func() error { return err })
 		require.ErrorIs(t, err, client.ErrBaseExpired)
 		path = regexp.MustCompile(`the changed files are under "(.*?)"`).FindStringSubmatch(err.Error())[1]
 		require.Equal(t, "work", testcluster.RunTool(t, "cat", path+"/work"))
