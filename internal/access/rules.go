@@ -159,7 +159,7 @@ func (r *rule) authorize(grant *Grant, request proto.Message) error {
 	}
 	for _, right := range rights {
 		if !slices.Contains(grant.Rights, right) {
-			return apierror.New(apierror.PermissionDenied, "the call needs the right %q, and the token allows %q", right, grant.Rights)
+			return newDenial("the call needs the right %q, and the token allows %q", right, grant.Rights)
 		}
 	}
 	for index, operand := range slices.Concat(r.workspaces, r.optionalWorkspaces) {
@@ -168,7 +168,7 @@ func (r *rule) authorize(grant *Grant, request proto.Message) error {
 		if name == "" && index >= len(r.workspaces) {
 			continue
 		} else if !grant.Covers(name) {
-			return apierror.New(apierror.PermissionDenied, "the request's %s is outside the token's prefix %q", field.Name(), grant.Prefix)
+			return newDenial("the request's %s is outside the token's prefix %q", field.Name(), grant.Prefix)
 		} else if err := manifest.ValidateName("workspace", name); err != nil {
 			return err
 		}

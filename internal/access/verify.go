@@ -34,15 +34,21 @@ type token struct {
 	keys *[]jose.JSONWebKey
 }
 
+// newDenial returns the error of a call that its token does not authorize. It precedes the lookup of a first result, so it decides no earlier call.
+func newDenial(format string, arguments ...any) error {
+	return apierror.New(apierror.PermissionDenied,
+		format+"; this decides no earlier call, so repeat one whose outcome is unknown with a token that permits it", arguments...)
+}
+
 func newExpiryError(expiry time.Time) error {
-	return apierror.New(apierror.PermissionDenied, "the token expired at %s", expiry.UTC().Format(time.RFC3339))
+	return newDenial("the token expired at %s", expiry.UTC().Format(time.RFC3339))
 }
 
 // authenticate verifies the value of an Authorization header. It checks no expiry, so that the audit line of an expired token has its subject.
 func (g *Guard) authenticate(ctx context.Context, authorization string) (*token, error) {
 	scheme, encoded, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return nil, apierror.New(apierror.PermissionDenied, `the request has no token: set SNAPWS_TOKEN, or send the header "Authorization: Bearer TOKEN"`)
+		return nil, newDenial(`the request has no token: set SNAPWS_TOKEN, or send the header "Authorization: Bearer TOKEN"`)
 	}
 	digest, keys := sha256.Sum256([]byte(encoded)), g.keys.keys.Load()
 	if verified, ok := g.verifiedTokens.Get(digest); ok && verified.keys == keys {
@@ -54,7 +60,7 @@ func (g *Guard) authenticate(ctx context.Context, authorization string) (*token,
 		verified, err = g.parseClaims(payload)
 	}
 	if err != nil {
-		return nil, apierror.New(apierror.PermissionDenied, "the token is invalid: %.300s", err.Error())
+		return nil, newDenial("the token is invalid: %.300s", err.Error())
 	}
 	verified.keys = keys
 	g.verifiedTokens.Add(digest, verified)

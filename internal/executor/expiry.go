@@ -28,8 +28,6 @@ const (
 	expiryRetryInterval = 3 * time.Second
 	// expiryResolveTimeout bounds how long an attempt holds a mount while storage does not answer about its pending commit.
 	expiryResolveTimeout = 5 * time.Second
-	// ttlChangeDelay is twice the longest interval between a client's renewals.
-	ttlChangeDelay = 2 * time.Minute
 )
 
 // A servingClock measures the time for which this process has accepted renewals. It stands still until the first tick, and while the process is paused.
@@ -58,8 +56,8 @@ func (c *servingClock) read(isTick bool) time.Duration {
 // expiry does the reverse. So either the expiry sees the renewal, or the renewal waits for the unmount and reports its result.
 type expiry struct {
 	renewedClock atomic.Int64
-	// heldUntilClock is when every live holder has learned of the last change of the TTL.
-	heldUntilClock atomic.Int64
+	// heldClock is when the path was last seen held by an owner whose renewals do not arrive.
+	heldClock atomic.Int64
 	// blockReason says why the last attempt left the mount in place.
 	blockReason atomic.Pointer[string]
 	// dueClock is when the next attempt may start. isRunning is set during one.
@@ -76,13 +74,22 @@ func (s *service) renewMount(m *mountEntry) {
 	m.expiry.renewedClock.Store(int64(s.mounts.clock.read(false)))
 }
 
+// isExpired is false while a live owner holds the mount's path. Its renewals can be refused, as after its token has expired,
+// or still have the interval of a longer TTL.
 func (s *service) isExpired(e *expiry, record *pb.LocalMount) bool {
 	clock := int64(s.mounts.clock.read(false))
-	if e == nil || record.GetTtlNs() <= 0 || clock-e.renewedClock.Load() <= record.GetTtlNs() {
+	if e == nil || record.GetTtlNs() <= 0 || clock-max(e.renewedClock.Load(), e.heldClock.Load()) <= record.GetTtlNs() {
 		return false
 	}
-	// A holder renews at the interval of the old TTL until its next renewal.
-	return clock >= e.heldUntilClock.Load() || !holdlock.IsHeld(string(record.GetDirectory()))
+	return !holdlock.IsHeld(string(record.GetDirectory()))
+}
+
+// recordHolder counts a held path as a renewal once renewals are overdue, so at least half of the TTL remains when its owner ends.
+func (e *expiry) recordHolder(record *pb.LocalMount, clock int64) {
+	isOverdue := record.GetTtlNs() > 0 && clock-e.renewedClock.Load() > record.GetTtlNs()/2
+	if isOverdue && holdlock.IsHeld(string(record.GetDirectory())) {
+		e.heldClock.Store(clock)
+	}
 }
 
 // describeExpiry returns the problem of a mount whose TTL has passed, or "".
@@ -142,7 +149,6 @@ func (s *service) replaceTTL(m *mountEntry, ttlNanos int64) error {
 	if ttlNanos == m.record.GetTtlNs() {
 		return nil
 	}
-	m.expiry.heldUntilClock.Store(int64(s.mounts.clock.read(false) + ttlChangeDelay))
 	for _, i := range m.listInstances() {
 		record := proto.CloneOf(i.record)
 		record.TtlNs = ttlNanos
@@ -187,7 +193,11 @@ func (s *service) expireMounts(ctx context.Context) {
 		clock := int64(s.mounts.clock.read(true))
 		for _, m := range s.mounts.List() {
 			status, e := m.status.Load(), &m.expiry
-			if status != nil && s.isExpired(e, status.record) && clock >= e.dueClock.Load() {
+			if status == nil {
+				continue
+			}
+			e.recordHolder(status.record, clock)
+			if s.isExpired(e, status.record) && clock >= e.dueClock.Load() {
 				enqueue(m, status.cell)
 			}
 		}
