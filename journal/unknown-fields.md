@@ -28,3 +28,11 @@ Each fix was a probe for one option, and the next option had none. Release 6d979
 
 - A client whose calls reach gateways of two releases can get its answer from the newer one.
 - The next release must add this one's fields to `releases/`, with a new format version if its checkpoints have a new field.
+
+## Python and TypeScript
+
+Python sends only JSON, which every release decodes strictly. It reports the refusal of a field as the need for an upgrade, and repeats a mount only without the hint `run_overrides`.
+
+TypeScript could have copied the Go client: both tables, the hints, `CheckFields` and the probe of the release. It sends JSON instead, which needs none of them and is atomic, also behind gateways of two releases.
+JSON would put file content in base64, so the six calls with bulk data stay binary while they set only fields on a short list. Any other field makes the call JSON, so forgetting the list costs only speed.
+That replaced three checks after the call, and the generation 2^64-1 of a checkpoint's read. The price is that the hint `prefers_on_demand` is refused by 53cc2b5.

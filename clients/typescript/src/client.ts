@@ -66,7 +66,9 @@ const MOUNT_ID_HEADER = "Snapws-Mount-Id";
 const CLEANUP_TIMEOUT_MS = 5000;
 
 function addHeader(options: CallOptions, name: string, value: string): CallOptions {
-  return { ...options, headers: { ...options.headers, [name]: value } };
+  // Headers would join the values of two names that differ only in case.
+  const others = Object.entries(options.headers ?? {}).filter(([other]) => other.toLowerCase() !== name.toLowerCase());
+  return { ...options, headers: Object.fromEntries([...others, [name, value]]) };
 }
 
 function getCleanupOptions(options: CallOptions): CallOptions {
@@ -116,10 +118,6 @@ export class Client extends WorkspaceClient {
         },
         addHeader(options, REQUEST_ID_HEADER, cancellation.requestId),
       );
-      if (trackReads?.length && !info.readTracking) {
-        await this.unmount(results.decodeMount(info), getCleanupOptions(options));
-        throw new SnapwsError("invalid_argument", "the executor is too old to track reads");
-      }
       return results.decodeMount(info);
     } catch (cause) {
       if (!isAbandoned || (cause as SnapwsError).code !== "outcome_unknown") {
@@ -179,7 +177,8 @@ export class Client extends WorkspaceClient {
       throw error;
     } finally {
       if (method) {
-        await this.#sendFinalCall(directory, { method, acknowledgementId }, callOptions); // The result holds in any case.
+        // The result holds in any case.
+        await this.#sendFinalCall(directory, { method, acknowledgementId }, getCleanupOptions(callOptions));
       }
     }
   }
@@ -245,12 +244,7 @@ export class Client extends WorkspaceClient {
       (api, wire) => api.checkpoint({ directory, ttlNs, isProposal: options.propose }, wire),
       callOptions,
     );
-    const made = results.decodeCheckpoint(response.checkpoint as CheckpointInfo);
-    if (options.propose && !made.proposal) {
-      const message = `the executor is too old to make a proposal, and made the ordinary checkpoint ${made.checkpoint}`;
-      throw new SnapwsError("invalid_argument", message);
-    }
-    return made;
+    return results.decodeCheckpoint(response.checkpoint as CheckpointInfo);
   }
 
   /** Restarts the mount's TTL. ttlMs replaces it, and 0 removes it. */
@@ -294,7 +288,7 @@ export class Client extends WorkspaceClient {
     const request = { directory, acknowledgementId: call.acknowledgementId };
     this.#failedFinalCalls.delete(directory.toString("hex"));
     try {
-      await this.query((api, wire) => api[call.method](request, wire), getCleanupOptions(options));
+      await this.query((api, wire) => api[call.method](request, wire), options);
     } catch (error) {
       if (error instanceof SnapwsError && ["unavailable", "busy", "outcome_unknown"].includes(error.code)) {
         this.#failedFinalCalls.set(directory.toString("hex"), call);

@@ -8,10 +8,10 @@ import type { Socket } from "node:net";
 import { basename, dirname } from "node:path";
 import { TLSSocket } from "node:tls";
 import { Code, type Client as ConnectClient, ConnectError, createClient } from "@connectrpc/connect";
-import { createConnectTransport } from "@connectrpc/connect-node";
 import { describeError, type ErrorCode, SnapwsError } from "./errors.js";
 import { ErrorSchema } from "./generated/common_pb.js";
 import { ExecutorService } from "./generated/executor_pb.js";
+import { createStrictTransport, findUnknownField } from "./transport.js";
 
 /** Says where a client connects, and as whom. */
 export interface ConnectionOptions {
@@ -45,10 +45,14 @@ export type Service = ConnectClient<typeof ExecutorService>;
 export type Invocation<Result> = (service: Service, wireOptions: { headers: Headers; signal: AbortSignal }) => Result;
 
 export const REQUEST_ID_HEADER = "Snapws-Request-Id";
+/** Passes the key of a call's exchange to the agent, which removes it. A caller can give several calls one request ID. */
+const EXCHANGE_HEADER = "Snapws-Exchange";
 const SYSTEM_SOCKET = "/run/snapws/executor.sock";
 const MAX_SOCKET_PATH_BYTES = 107;
 /** Below that of the gateway and of common proxies, so no request is sent on a connection that they are closing. */
 const IDLE_TIMEOUT_MS = 30_000;
+/** The idle time after which TCP probes a gateway, whose machine may have restarted without closing the connection. */
+const KEEPALIVE_DELAY_MS = 10_000;
 /** The server's deadline precedes the caller's by a fifth of the timeout, and by at most this, so its verdict arrives in time. */
 const MAX_REPLY_MARGIN_MS = 1000;
 /** Node's timers fire at once for a longer delay. */
@@ -59,6 +63,7 @@ interface Exchange {
   /** A byte of the request may have reached the server. */
   isSent: boolean;
   socket?: Socket;
+  hasResponse?: boolean;
 }
 
 /** The method by which Node hands a request to an agent, which its type declarations omit. */
@@ -72,7 +77,7 @@ export class Connection {
   readonly #options: ConnectionOptions;
   readonly #agent: http.Agent;
   readonly #service: Service;
-  /** The running calls, by request ID. */
+  /** The running calls, by the value of EXCHANGE_HEADER. */
   readonly #exchanges = new Map<string, Exchange>();
   /** Shortens a socket's path that sockaddr_un cannot hold. */
   #directoryDescriptor: number | undefined;
@@ -90,7 +95,7 @@ export class Connection {
       ? new https.Agent({ ...agentOptions, ca: readCaFile(options.caFile || process.env.SNAPWS_CA_FILE) })
       : new http.Agent(agentOptions);
     this.#trackRequests(this.#agent as http.Agent & RequestAcceptor);
-    const transport = createConnectTransport({
+    const transport = createStrictTransport({
       httpVersion: "1.1",
       baseUrl: endpoint || "http://executor",
       acceptCompression: [],
@@ -146,34 +151,44 @@ export class Connection {
         `timeoutMs is ${timeoutMs}, expected 1 to ${MAX_TIMEOUT_MS} or Infinity`,
       );
     }
-    const headers = new Headers({ [REQUEST_ID_HEADER]: randomUUID(), ...options.headers });
-    const source = ("token" in options ? options.token : this.#options.token) ?? "";
-    const token = (typeof source === "string" ? source : await source()).trim();
-    if (!/^[!-~]*$/.test(token)) {
-      throw new SnapwsError("permission_denied", "the token is invalid: it has a space or a character outside ASCII");
-    }
-    if (token) {
-      headers.set("Authorization", `Bearer ${token}`);
-    }
+    const headers = createHeaders(options.headers);
     const controller = new AbortController();
     const abort = () => controller.abort(options.signal?.reason);
     if (options.signal?.aborted) {
       throw new SnapwsError("unavailable", "the call was aborted before it was sent", { cause: options.signal.reason });
     }
     options.signal?.addEventListener("abort", abort);
-    let timer: NodeJS.Timeout | undefined;
-    if (timeoutMs !== Infinity) {
-      headers.set("Connect-Timeout-Ms", String(Math.ceil(timeoutMs - Math.min(timeoutMs / 5, MAX_REPLY_MARGIN_MS))));
-      timer = setTimeout(() => controller.abort(new Error(`the timeout of ${timeoutMs} ms expired`)), timeoutMs);
-    }
-    const requestId = headers.get(REQUEST_ID_HEADER) ?? "";
+    const deadline = performance.now() + timeoutMs;
+    const timer =
+      timeoutMs === Infinity
+        ? undefined
+        : setTimeout(() => controller.abort(new Error(`the timeout of ${timeoutMs} ms expired`)), timeoutMs);
+    const exchangeKey = randomUUID();
     const exchange: Exchange = { isSent: false };
-    this.#exchanges.set(requestId, exchange);
+    this.#exchanges.set(exchangeKey, exchange);
     const finish = () => {
       clearTimeout(timer);
       options.signal?.removeEventListener("abort", abort);
-      this.#exchanges.delete(requestId);
+      this.#exchanges.delete(exchangeKey);
     };
+    try {
+      const token = await resolveToken("token" in options ? options.token : this.#options.token, controller.signal);
+      if (token) {
+        headers.set("Authorization", `Bearer ${token}`);
+      }
+    } catch (error) {
+      finish();
+      throw error;
+    }
+    if (timer) {
+      const remainingMs = deadline - performance.now();
+      const serverTimeoutMs = remainingMs - Math.min(remainingMs / 5, MAX_REPLY_MARGIN_MS);
+      headers.set("Connect-Timeout-Ms", String(Math.max(Math.ceil(serverTimeoutMs), 1)));
+    }
+    if (!headers.has(REQUEST_ID_HEADER)) {
+      headers.set(REQUEST_ID_HEADER, exchangeKey);
+    }
+    headers.set(EXCHANGE_HEADER, exchangeKey);
     return { exchange, wireOptions: { headers, signal: controller.signal }, finish };
   }
 
@@ -181,15 +196,20 @@ export class Connection {
   #trackRequests(agent: RequestAcceptor): void {
     const addRequest = agent.addRequest.bind(agent);
     agent.addRequest = (request, options) => {
-      const exchange = this.#exchanges.get(String(request.getHeader(REQUEST_ID_HEADER))) ?? { isSent: false };
+      const exchange = this.#exchanges.get(String(request.getHeader(EXCHANGE_HEADER))) ?? { isSent: false };
+      request.removeHeader(EXCHANGE_HEADER);
       request.once("socket", (socket) => {
         exchange.socket = socket;
         exchange.isSent = request.reusedSocket || (!socket.connecting && !socket.destroyed);
         if (!exchange.isSent) {
           socket.once(socket instanceof TLSSocket ? "secureConnect" : "connect", () => {
             exchange.isSent = true;
+            socket.setKeepAlive(true, KEEPALIVE_DELAY_MS); // The agent does that only when the socket's first call has ended.
           });
         }
+      });
+      request.once("response", () => {
+        exchange.hasResponse = true;
       });
       addRequest(request, options);
     };
@@ -213,6 +233,11 @@ export class Connection {
     }
     const connectError = ConnectError.from(error);
     const [detail] = connectError.findDetails(ErrorSchema);
+    const unknownField = detail && findUnknownField(detail.message);
+    if (unknownField) {
+      const message = `${this.#server} is too old to know ${unknownField}, and nothing was changed: upgrade it`;
+      return new SnapwsError("invalid_argument", message, { detail });
+    }
     if (detail) {
       return new SnapwsError(detail.code as ErrorCode, detail.message, { detail });
     }
@@ -223,7 +248,11 @@ export class Connection {
     }
     if (exchange.isSent) {
       if (connectError.code === Code.Unimplemented) {
-        return fail("internal", `${this.#server} does not implement this call`);
+        return fail("internal", `${this.#server} does not implement this call, so upgrade it`);
+      }
+      // Connect itself refuses a request above the server's size limit, before the server handles it.
+      if (connectError.code === Code.ResourceExhausted && exchange.hasResponse) {
+        return fail("limit_exceeded", "the request is too large");
       }
       return mayBeApplied
         ? fail("outcome_unknown", `no reply from ${this.#server}, so the request may be applied`)
@@ -236,6 +265,32 @@ export class Connection {
       ? fail("permission_denied", `connect to ${this.#server}`)
       : fail("unavailable", `${this.#server} is unreachable`);
   }
+}
+
+function createHeaders(values: CallOptions["headers"]): Headers {
+  try {
+    return new Headers(values);
+  } catch (cause) {
+    throw new SnapwsError("invalid_argument", `headers is invalid: ${describeError(cause)}`, { cause });
+  }
+}
+
+/** Returns the token of one call. signal ends the wait for a function. */
+async function resolveToken(source: ConnectionOptions["token"], signal: AbortSignal): Promise<string> {
+  let token: string;
+  try {
+    token = await new Promise<string>((resolve, reject) => {
+      signal.addEventListener("abort", () => reject(signal.reason));
+      Promise.resolve(typeof source === "function" ? source() : (source ?? "")).then(resolve, reject);
+    });
+  } catch (cause) {
+    const message = `the token function gave no token, and nothing was sent: ${describeError(cause)}`;
+    throw new SnapwsError("unavailable", message, { cause });
+  }
+  if (typeof token !== "string" || !/^[!-~]*$/.test(token.trim())) {
+    throw new SnapwsError("permission_denied", "the token is invalid: expected a string of ASCII without spaces");
+  }
+  return token.trim();
 }
 
 function validateEndpoint(endpoint: string): string {

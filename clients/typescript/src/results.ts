@@ -36,6 +36,10 @@ export interface CommitResult extends CreateResult {
   attempts: number;
   /** The sent files whose saved content may have another commit's changes. Read them again before the next edit. */
   mergedPaths: string[];
+  /** Effects that the caller may not expect, such as a move of the workspace to another Git branch. */
+  warnings: string[];
+  /** This call saved nothing, and reports the mount's previous commit, whose caller may have that result too. */
+  repeated: boolean;
 }
 
 export interface Workspace {
@@ -193,8 +197,15 @@ export function decodeCreated(message: executor.CreateResponse | executor.Commit
 }
 
 export function decodeCommit(message: executor.CommitResponse): CommitResult {
-  const { changed, attempts } = message;
-  return { ...decodeCreated(message), changed, attempts, mergedPaths: message.mergedPaths.map(decodePath) };
+  const { changed, attempts, warnings, repeated } = message;
+  return {
+    ...decodeCreated(message),
+    changed,
+    attempts,
+    warnings,
+    repeated,
+    mergedPaths: message.mergedPaths.map(decodePath),
+  };
 }
 
 export function decodeWorkspace(info: common.WorkspaceInfo): Workspace {

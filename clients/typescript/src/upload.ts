@@ -1,5 +1,6 @@
 // The calls whose request is a stream. The server changes nothing without the last message.
 
+import { fstatSync, ReadStream } from "node:fs";
 import { Socket } from "node:net";
 import { Readable } from "node:stream";
 import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
@@ -25,6 +26,36 @@ const MESSAGE_BYTES = 256 << 10;
 /** Its bytes are gone after a first upload, so a repeat would commit a truncated file. */
 const consumedStreams = new WeakSet<object>();
 
+const PIPE_MESSAGE =
+  "content is a pipe, which also ends if its writer fails: pass its bytes, or acceptPipe to commit whatever arrives";
+
+/** A web stream does not tell whether it has ended, so any read or cancellation counts, as it does for the body of fetch. */
+function isExhausted(stream: object): boolean {
+  return stream instanceof Readable
+    ? stream.readableEnded
+    : stream instanceof ReadableStream && Readable.isDisturbed(stream as unknown as Readable);
+}
+
+/** Makes stream fail in place of its first read if its file, which it may not have opened yet, is a pipe. */
+function rejectPipe(stream: ReadStream & { fd?: unknown }): void {
+  const checkDescriptor = () => {
+    try {
+      const status = fstatSync(stream.fd as number);
+      if (status.isFIFO() || status.isSocket()) {
+        stream.destroy(new Error(PIPE_MESSAGE));
+      }
+    } catch {
+      // The stream is closed, which its first read reports, or has its own implementation of fs.
+    }
+  };
+  stream.on("error", () => {});
+  if (stream.pending) {
+    stream.once("open", checkDescriptor);
+  } else {
+    checkDescriptor();
+  }
+}
+
 export function validateContent(content: unknown, acceptPipe = false): Content {
   if (typeof content === "string" || content instanceof Uint8Array || content instanceof Blob) {
     return content;
@@ -32,14 +63,14 @@ export function validateContent(content: unknown, acceptPipe = false): Content {
   if (typeof content !== "object" || content === null || !(Symbol.asyncIterator in content)) {
     throw new SnapwsError("invalid_argument", "content must be a string, a Uint8Array, a Blob or an async iterable");
   }
-  if (consumedStreams.has(content) || (content instanceof Readable && content.readableEnded)) {
+  if (consumedStreams.has(content) || isExhausted(content)) {
     throw new SnapwsError("invalid_argument", "content is a stream that has been read: open it again");
   }
   if (content instanceof Socket && !acceptPipe) {
-    throw new SnapwsError(
-      "invalid_argument",
-      "content is a pipe, which also ends if its writer fails: pass its bytes, or acceptPipe to commit whatever arrives",
-    );
+    throw new SnapwsError("invalid_argument", PIPE_MESSAGE);
+  }
+  if (content instanceof ReadStream && !acceptPipe) {
+    rejectPipe(content);
   }
   if (content instanceof Readable) {
     // Without listeners until its turn, an error would end the process, and the exit of a child would discard its output.
@@ -54,6 +85,8 @@ async function* splitContent(content: Content = ""): AsyncGenerator<Uint8Array> 
     blocks = [content];
   } else if (content instanceof Blob) {
     blocks = content.stream();
+  } else if (consumedStreams.has(content)) {
+    throw new Error("another change or call has read the same stream: give each its own");
   } else {
     consumedStreams.add(content);
     blocks = content;

@@ -100,8 +100,6 @@ const REPLAYED_CHANGES = new Map([
   ["save", ReplayedChanges.SAVE],
 ]);
 const MAX_PAGE_LENGTH = 1000;
-/** A server that ignores the checkpoint of a request finds no such generation. */
-const CHECKPOINT_GENERATION = 2n ** 64n - 1n;
 
 export function encodeCommitOptions(options: CommitOptions) {
   const { message, author, requireHead, requestId: requestKey } = options;
@@ -144,10 +142,7 @@ function encodeContentOptions({ generation, checkpoint }: ContentOptions) {
   if (checkpoint === "") {
     throw new SnapwsError("invalid_argument", "checkpoint is empty; omit it to read a generation");
   }
-  return {
-    generation: encodeInteger("generation", generation) || (checkpoint ? CHECKPOINT_GENERATION : 0n),
-    checkpoint,
-  };
+  return { generation: encodeInteger("generation", generation), checkpoint };
 }
 
 function encodeChange(change: FileChange): UploadPart {
@@ -207,10 +202,6 @@ export class WorkspaceClient {
     const response = await (options.fromTar === undefined
       ? this.mutate((api, wire) => api.create(request, wire), options)
       : createFromTar(options.fromTar));
-    if (response.profile !== (options.profile ?? "")) {
-      const message = `workspace "${workspace}" exists without its profile, which its executor is too old to know`;
-      throw new SnapwsError("invalid_argument", message);
-    }
     return results.decodeCreated(response);
   }
 

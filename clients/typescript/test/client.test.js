@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { createReadStream, mkdtempSync, openAsBlob, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
@@ -160,6 +161,118 @@ test("a repeat cannot commit the rest of a stream, and a pipe needs a flag", asy
   assert.deepEqual(
     entries.map(({ size }) => size),
     [700_000, 700_000, 5, 700_000],
+  );
+});
+
+test("a named pipe needs a flag, and a web stream that was read is refused", async () => {
+  const base = await gateway.create("acme/pipes");
+  const path = join(directory, "fifo");
+  execFileSync("mkfifo", [path]);
+  const openPipe = () => {
+    const writer = spawn("sh", ["-c", 'printf partial > "$0"', path]);
+    return [createReadStream(path), once(writer, "close")];
+  };
+  const [refused, writerExit] = openPipe();
+  await assert.rejects(gateway.put("acme/pipes", "pipe", refused, { base }), {
+    code: "invalid_argument",
+    message: /pipe/,
+  });
+  await writerExit;
+  if (!refused.closed) {
+    await new Promise((resolve) => refused.on("close", resolve));
+  }
+  const [read, cancelled] = [new Response("content"), new Response("content")];
+  const reader = read.body.getReader();
+  await reader.read();
+  reader.releaseLock();
+  await cancelled.body.cancel();
+  for (const { body } of [read, cancelled]) {
+    await assert.rejects(gateway.put("acme/pipes", "web", body, { base }), { code: "invalid_argument" });
+  }
+  await gateway.put("acme/pipes", "web", new Response("content").body, { base });
+  const { generation } = await gateway.put("acme/pipes", "pipe", openPipe()[0], { base, acceptPipe: true });
+  const { entries } = await gateway.listFiles("acme/pipes");
+  assert.deepEqual([generation, ...entries.map(({ size }) => size)], [3, 7, 7]);
+});
+
+/** Returns a client of a mock executor, which passes each request to handleRequest. */
+async function startMock(context, handleRequest, options = {}) {
+  const socket = join(mkdtempSync(join(directory, "mock-")), "socket");
+  const server = createServer(handleRequest).listen(socket);
+  await once(server, "listening");
+  const client = new Client({ socket, ...options });
+  context.after(() => {
+    client.close();
+    server.close();
+  });
+  return client;
+}
+
+test("calls with one request ID each have their own outcome", async (context) => {
+  const requests = [];
+  const client = await startMock(context, (request) => {
+    if (requests.push(request) === 2) {
+      for (const { socket } of requests) {
+        socket.destroy();
+      }
+    }
+  });
+  const options = { headers: { "snapws-request-id": "shared" } };
+  await Promise.all(
+    ["a", "b"].map((name) => assert.rejects(client.delete(name, options), { code: "outcome_unknown" })),
+  );
+  assert.deepEqual(
+    requests.map(({ headers }) => [headers["snapws-request-id"], headers["snapws-exchange"]]),
+    Array(2).fill(["shared", undefined]),
+  );
+});
+
+test("timeoutMs and signal bound the token function, whose failure is unavailable", async () => {
+  const socket = join(directory, "absent");
+  const expected = { name: "SnapwsError", code: "unavailable", message: /token function/ };
+  const blocked = new Client({ socket, token: () => new Promise(() => {}) });
+  await assert.rejects(blocked.delete("a", { timeoutMs: 1 }), expected);
+  const controller = new AbortController();
+  const pendingCall = blocked.delete("a", { signal: controller.signal });
+  controller.abort();
+  await assert.rejects(pendingCall, expected);
+  for (const token of [() => Promise.reject(new Error("down")), () => assert.fail("down")]) {
+    await assert.rejects(new Client({ socket, token }).delete("a"), expected);
+  }
+});
+
+test("the repeat of a lost acknowledgement ends with its call's signal", async (context) => {
+  const methods = [];
+  const client = await startMock(context, (request, response) => {
+    if (methods.push(request.url.split("/").at(-1)) === 1) {
+      response.setHeader("Content-Type", "application/json").end('{"needsAcknowledgement": true}');
+    } else {
+      request.socket.destroy();
+    }
+  });
+  await client.commit("/mount");
+  await assert.rejects(client.getStatus("/mount", { signal: AbortSignal.abort() }), { code: "unavailable" });
+  assert.deepEqual(methods, ["Commit", "AcknowledgeCommit"]);
+});
+
+test("only a bulk call with fields that every release knows is binary", async (context) => {
+  const contentTypes = [];
+  const client = await startMock(context, (request) => {
+    contentTypes.push(request.headers["content-type"]);
+    request.socket.destroy();
+  });
+  for (const invoke of [
+    () => client.readFile("a", "file"),
+    () => client.readFile("a", "file", { checkpoint: "id" }),
+    () => client.create("a", { fromTar: "" }),
+    () => client.create("a", { fromTar: "", profile: "agent" }),
+    () => client.query((api, wire) => api.locate({ workspace: "a" }, wire)),
+  ]) {
+    await assert.rejects(invoke);
+  }
+  assert.deepEqual(
+    contentTypes.map((type) => type.split(/[/+]/).at(-1)),
+    ["proto", "json", "proto", "json", "json"],
   );
 });
 

@@ -1,6 +1,7 @@
 // The driver for test/conformance, whose driver_test.go describes the calls and the replies.
 
 import { createInterface } from "node:readline";
+import { Readable } from "node:stream";
 import { Client, decodePath, encodePath, SnapwsError } from "snapws";
 
 const client = new Client();
@@ -10,8 +11,8 @@ const encodeNames = (names) => names.map((name) => Buffer.from(encodePath(name))
 const encodeVersion = ({ generation, generationId }) => ({ generation, generation_id: generationId });
 
 function encodeCommit(result) {
-  const { changed, replayed, mergedPaths } = result;
-  return { ...encodeVersion(result), changed, replayed, names: encodeNames(mergedPaths) };
+  const { changed, replayed, repeated, warnings, mergedPaths } = result;
+  return { ...encodeVersion(result), changed, replayed, repeated, warnings, names: encodeNames(mergedPaths) };
 }
 
 async function* failAfter(content) {
@@ -19,8 +20,11 @@ async function* failAfter(content) {
   throw new Error("the producer failed");
 }
 
-function decodeChange(change) {
+function decodeChange(change, sharedReader) {
   const path = parsePath(change.path);
+  if (change.shares_reader) {
+    return { path, content: sharedReader };
+  }
   const content = change.content.repeat(1 + change.repeat_count);
   return change.delete ? { path, delete: true } : { path, content: change.fails ? failAfter(content) : content };
 }
@@ -36,7 +40,9 @@ async function dispatchCall(call) {
     }
     case "commit_files": {
       const commitOptions = { ...options, base: version, requireUnchanged: call.require_unchanged };
-      return encodeCommit(await client.commitFiles(workspace, call.changes.map(decodeChange), commitOptions));
+      const sharedReader = Readable.from(["shared"]);
+      const changes = call.changes.map((change) => decodeChange(change, sharedReader));
+      return encodeCommit(await client.commitFiles(workspace, changes, commitOptions));
     }
     case "read_file": {
       const file = await client.readFile(workspace, parsePath(call.path), { ...options, generation: call.generation });
@@ -72,7 +78,7 @@ async function dispatchCall(call) {
     case "mount":
       return { generation: (await client.mount(workspace, directory, options)).generation };
     case "commit":
-      return encodeCommit(await client.commit(directory, options));
+      return encodeCommit(await client.commit(directory, { ...options, save: call.save }));
     case "unmount":
       await client.unmount(directory, options);
       return {};
