@@ -294,6 +294,13 @@ func TestKeptMountHasItsRawPath(t *testing.T) {
 	require.Contains(t, string(encoded), `"path_base64":"cnVuLf8="`)
 }
 
+func TestCommitResultHasItsRawMergedPaths(t *testing.T) {
+	encoded, err := json.Marshal(CommitResult{Generation: 2, MergedPaths: []string{"valid", "run-\xff"}})
+	require.NoError(t, err)
+	require.Contains(t, string(encoded), `"generation":2,`)
+	require.Contains(t, string(encoded), `"merged_paths_base64":["cnVuLf8="]`)
+}
+
 // stalledExecutor answers neither a reservation nor a probe.
 type stalledExecutor struct{ *fakeExecutor }
 

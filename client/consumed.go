@@ -32,12 +32,34 @@ func findIdentity(reader reflect.Value) *byte {
 	return nil
 }
 
-func checkUnconsumed(content io.Reader) error {
-	if _, isConsumed := consumedReaders.Load(weak.Make(findIdentity(reflect.ValueOf(content)))); isConsumed {
-		return newError(ErrInvalidArgument, "a failed call has read from this %T, which cannot seek, so it would send only the remaining bytes; "+
-			"this call sent nothing: repeat it with a new reader of the whole content", content)
+// checkContents refuses an upload that would send less than the whole of a content: one that a failed call has consumed, or that two parts share.
+func checkContents(parts []uploadPart) error {
+	paths := map[io.Reader][]byte{}
+	for _, part := range parts {
+		content := reflect.ValueOf(part.content)
+		if _, isConsumed := consumedReaders.Load(weak.Make(findIdentity(content))); isConsumed {
+			return newError(ErrInvalidArgument, "a failed call has read from this %T, which cannot seek, so it would send only the remaining bytes; "+
+				"this call sent nothing: repeat it with a new reader of the whole content", part.content)
+		}
+		// A reader without state, such as http.NoBody, can serve any number of parts. So can a file, of which each part reads its own section.
+		if findIdentity(content) != nil && content.Comparable() && !isSeekableFile(part.content) {
+			path := part.message.GetFile().GetPath()
+			if firstPath, isShared := paths[part.content]; isShared {
+				return newError(ErrInvalidArgument, "%q and %q have the same %T, which can be read only once: give each its own reader", firstPath, path, part.content)
+			}
+			paths[part.content] = path
+		}
 	}
 	return nil
+}
+
+func isSeekableFile(content io.Reader) bool {
+	file, isFile := content.(*os.File)
+	if !isFile {
+		return false
+	}
+	_, err := file.Seek(0, io.SeekCurrent)
+	return err == nil
 }
 
 // trackConsumption is trackOffset for content that cannot seek.

@@ -139,7 +139,7 @@ func (c *Client) startRenewals(mount Mount) (stop func() time.Time) {
 			case <-time.After(getRenewalInterval(mount)):
 			}
 			start := time.Now()
-			// After any other failure the executor is not accepting renewals, so the TTL is not running.
+			// After any other failure, such as that of an expired token, the lock on the path counts as a renewal.
 			if renewed, err := c.Renew(ctx, mount.Path); err == nil {
 				mount.TTLSeconds, renewedTime = renewed.TTLSeconds, start
 			} else if errors.Is(err, ErrNotFound) {

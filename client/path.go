@@ -101,6 +101,21 @@ func (k KeptMount) MarshalJSON() ([]byte, error) {
 	}{fields(k), newRawPath(k.Path)})
 }
 
+// MarshalJSON adds merged_paths_base64, which has each of MergedPaths that is not UTF-8.
+func (r CommitResult) MarshalJSON() ([]byte, error) {
+	type fields CommitResult
+	var rawPaths [][]byte
+	for _, path := range r.MergedPaths {
+		if !utf8.ValidString(path) {
+			rawPaths = append(rawPaths, []byte(path))
+		}
+	}
+	return json.Marshal(struct {
+		fields
+		MergedPathsBase64 [][]byte `json:"merged_paths_base64,omitempty"`
+	}{fields(r), rawPaths})
+}
+
 func convertChange(change *pb.PathChange) Change {
 	return Change{string(change.GetPath()), ChangeKind(change.GetKind())}
 }

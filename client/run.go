@@ -77,6 +77,7 @@ type RunOptions struct {
 
 // RunResult describes a run, also one that failed.
 type RunResult struct {
+	// BaseGeneration is that of the last execution, or after an error that of KeptPath.
 	BaseGeneration uint64 `json:"base_generation"`
 	// Generation is 0 if the run failed.
 	Generation uint64 `json:"generation"`
@@ -95,7 +96,8 @@ type RunResult struct {
 	KeptPath string `json:"kept_path"`
 	// KeptUntil is zero if the executor has confirmed that KeptPath has no TTL. Otherwise that mount can expire from this time on.
 	KeptUntil time.Time `json:"kept_until,omitzero"`
-	// LeftPaths are the mounts other than KeptPath that could not be removed. They keep their TTL, and the run's error names them too.
+	// LeftPaths are the other mounts that stay: those that could not be removed, and that of a rerun whose work failed.
+	// They keep their TTL, and the run's error names them too.
 	LeftPaths []string `json:"left_paths"`
 	// Conflicts are those that refused the run's commits, also if a rerun succeeded.
 	Conflicts []Conflict `json:"conflicts"`
@@ -111,13 +113,13 @@ func NewRunResult() RunResult {
 }
 
 // Run mounts workspace, calls work, commits if that returns nil, and unmounts. An error of work is returned as it is,
-// unless it must name a mount: the kept one after ctx has ended, or a second one that could not be removed.
-// After ErrOutcomeUnknown, call Commit on KeptPath with options.Commit.
+// unless it must name a mount: the kept one after ctx has ended, or one of LeftPaths.
+// After ErrOutcomeUnknown, call Commit on KeptPath with options.Commit. With Propose, call Checkpoint: only one proposal of a mount can be merged.
 // The preconditions and the Save paths of options.Commit hold for every commit of the run's mounts, also a later one, except those through Mount.Socket.
 //
 // After a conflict it waits for a reservation on the conflicting paths and calls work again on a new
 // snapshot, so that competing runs execute at most twice each. Unsaved work is never discarded,
-// except that of an execution which a later one, or an earlier commit with the same request ID, superseded.
+// except that of an execution which a later one whose work succeeded, or an earlier commit with the same request ID, superseded.
 // If that commit is known at the start, work is not called.
 func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, work func(context.Context, Mount) error) (result RunResult, err error) {
 	result = NewRunResult()
@@ -130,6 +132,9 @@ func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, 
 	options.Mount.applyRunDefaults()
 	options.Mount.requiresReview = options.Propose
 	if commit := options.Commit; commit.RequireHead || len(commit.RequireUnchanged) > 0 {
+		if options.Mount.ReadOnly {
+			return result, newError(ErrInvalidArgument, "a read-only run makes no commit, so nothing would check its preconditions; use check inside the run")
+		}
 		options.Mount.runPreconditions = &pb.RunPreconditions{RequireUnchanged: encodePaths(commit.RequireUnchanged), RequireHead: commit.RequireHead}
 	}
 	if commit := options.Commit; len(commit.Save) > 0 {
@@ -195,6 +200,8 @@ type run struct {
 	stopRenewals map[string]func() time.Time
 	// mounts has the mount of each execution, by path.
 	mounts map[string]Mount
+	// hasWorkFailed says that the last execution is incomplete, so it supersedes no earlier one.
+	hasWorkFailed bool
 }
 
 // addTiming counts the time since start for phase, in whole microseconds.
@@ -282,7 +289,8 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 	r.startRenewal(mount)
 	start = time.Now()
 	err = work(ctx, mount)
-	if r.addTiming("command", start); err != nil {
+	r.addTiming("command", start)
+	if r.hasWorkFailed = err != nil; r.hasWorkFailed {
 		return mount.Path, err
 	}
 	if r.options.Mount.ReadOnly {
@@ -294,7 +302,11 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 	defer cancel()
 	if start = time.Now(); r.options.Propose {
 		defer r.addTiming("commit", start)
-		return mount.Path, r.propose(commitContext, mount)
+		if err = r.propose(commitContext, mount); errors.Is(err, ErrOutcomeUnknown) {
+			r.replaceKeptMount(ctx, mount.Path)
+			return "", err
+		}
+		return mount.Path, err
 	}
 	commit, err := r.commitOwnWork(commitContext, mount.Path, commitOptions)
 	r.addTiming("commit", start)
@@ -316,11 +328,12 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 	return mount.Path, err
 }
 
-// propose leaves the mount's changes as they are after a failure. Two proposals of one mount cannot both be merged, so a repeat is safe.
+// propose leaves the mount's changes as they are after a failure.
 func (r *run) propose(ctx context.Context, mount Mount) error {
 	proposal, err := r.client.Checkpoint(r.nameMount(ctx, mount.Path), mount.Path, CheckpointOptions{Propose: true})
 	if errors.Is(err, ErrOutcomeUnknown) {
-		return newError(ErrUnavailable, "the proposal may not exist; `snapws checkpoint DIR --propose` makes one of the kept mount: %s", err)
+		return newError(ErrOutcomeUnknown, "the proposal may exist, so do not repeat the run; propose the kept mount again, "+
+			"since only one of its proposals can be merged: %w", err)
 	} else if err == nil {
 		r.result.Checkpoint, r.result.Skipped = proposal.ID, proposal.Skipped
 		r.result.Generation, r.result.GenerationID = mount.Generation, mount.GenerationID
@@ -374,34 +387,24 @@ func (r *run) finish(ctx context.Context, path string, saved bool) {
 	err := r.unmount(ctx, path, UnmountOptions{Discard: isCopy || r.result.Replayed && r.options.Commit.RequestID != ""})
 	switch {
 	case err == nil && saved:
-		r.discardKeptMount(ctx)
+		r.replaceKeptMount(ctx, "")
 	case err == nil:
-	case saved || errors.Is(err, ErrUncommittedChanges) || r.result.KeptPath != "" && r.hasChanges(ctx, path):
-		r.replaceKeptMount(ctx, path)
-	default:
+	case r.hasWorkFailed:
 		r.addLeftMount(path)
+	default:
+		r.replaceKeptMount(ctx, path)
 	}
 }
 
-// hasChanges reports whether the mount at path is known to have uncommitted changes of content.
-func (r *run) hasChanges(ctx context.Context, path string) bool {
-	ctx, endGracePeriod := withGracePeriod(r.nameMount(ctx, path))
-	defer endGracePeriod()
-	ctx, cancel := r.applyTimeout(ctx)
-	defer cancel()
-	status, _ := r.client.GetStatus(ctx, path) // After a failure, no change is known.
-	return slices.ContainsFunc(status.Changes, func(change Change) bool { return change.Kind != Touched })
-}
-
-// replaceKeptMount makes path the kept mount, and discards the one that it supersedes.
+// replaceKeptMount makes path, which may be "", the kept mount, and discards the one that it supersedes.
 func (r *run) replaceKeptMount(ctx context.Context, path string) {
-	if r.discardKeptMount(ctx); r.result.KeptPath != "" {
+	if r.result.KeptPath != "" && !r.discardMount(ctx, r.result.KeptPath) {
 		r.result.LeftPaths = append(r.result.LeftPaths, r.result.KeptPath)
 	}
 	r.result.KeptPath = path
 }
 
-// addLeftMount records a mount that could not be removed, and that supersedes no other.
+// addLeftMount records a mount that stays, and that supersedes no other.
 func (r *run) addLeftMount(path string) {
 	if r.result.KeptPath == "" {
 		r.result.KeptPath = path
@@ -410,10 +413,9 @@ func (r *run) addLeftMount(path string) {
 	}
 }
 
-func (r *run) discardKeptMount(ctx context.Context) {
-	if r.result.KeptPath != "" && r.unmount(ctx, r.result.KeptPath, UnmountOptions{Discard: true}) == nil {
-		r.result.KeptPath = ""
-	}
+// discardMount reports whether the mount at path has ended.
+func (r *run) discardMount(ctx context.Context, path string) bool {
+	return r.unmount(ctx, path, UnmountOptions{Discard: true}) == nil
 }
 
 const socketDirectorySuffix = ".socket"

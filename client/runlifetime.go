@@ -3,6 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"regexp"
+	"slices"
+	"sync"
 )
 
 // applyRunDefaults gives the mounts of a run their TTL.
@@ -23,6 +26,8 @@ func (r *run) recoverCanceledCommit(ctx context.Context, path string, options Co
 	ctx, cancel := withGracePeriod(r.nameMount(ctx, path))
 	defer cancel()
 	if status, statusErr := r.client.GetStatus(ctx, path); statusErr == nil && len(status.Changes) == 0 && options.ToFork == "" {
+		// The mount's request supplies the key. A call that names it is a repeat, and would report the run's own commit as replayed.
+		options.RequestID = ""
 		if result, commitErr := r.client.Commit(ctx, path, options); commitErr == nil {
 			return result, nil
 		}
@@ -38,7 +43,7 @@ func (r *run) end(ctx context.Context, err error) error {
 		}
 	}()
 	if r.options.DiscardOnFailure && err != nil && !errors.Is(err, ErrOutcomeUnknown) {
-		r.discardKeptMount(ctx)
+		err = r.discardMounts(ctx, err)
 	}
 	for _, path := range r.result.LeftPaths {
 		if err != nil {
@@ -46,8 +51,32 @@ func (r *run) end(ctx context.Context, err error) error {
 		}
 	}
 	r.confirmKeptMount(ctx)
+	if kept, isKnown := r.mounts[r.result.KeptPath]; isKnown && err != nil {
+		r.result.BaseGeneration = kept.Generation
+	}
 	if r.result.KeptPath != "" && err != nil && ctx.Err() != nil {
 		return nameKeptMount(err, r.result.KeptPath)
+	}
+	return err
+}
+
+// retentionAdvice matches the end of an executor's refusal, which says how to save the changes that the mount retains.
+var retentionAdvice = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?s)\s((The mount( at "[^\n]*")?|It) keeps its|The changes are still in) .*`)
+})
+
+// discardMounts removes the mounts of a run that failed with err, and returns the run's error.
+func (r *run) discardMounts(ctx context.Context, err error) error {
+	r.result.LeftPaths = slices.DeleteFunc(r.result.LeftPaths, func(path string) bool { return r.discardMount(ctx, path) })
+	path := r.result.KeptPath
+	if path == "" || !r.discardMount(ctx, path) {
+		return err
+	}
+	r.result.KeptPath = ""
+	if refusal, ok := errors.AsType[*Error](err); ok && !r.hasWorkFailed {
+		discarded := *refusal
+		discarded.Message = retentionAdvice().ReplaceAllString(refusal.Message, "") + "\nThe run has discarded the mount and its changes, as requested."
+		return &discarded
 	}
 	return err
 }

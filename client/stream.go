@@ -62,10 +62,10 @@ func upload[Response any](ctx context.Context, c *Client,
 ) (_ *Response, resultErr error) {
 	var readErr error
 	var isComplete bool
+	if err := checkContents(parts); err != nil {
+		return nil, err
+	}
 	for index := range parts {
-		if err := checkUnconsumed(parts[index].content); err != nil {
-			return nil, err
-		}
 		var setOffset func(error)
 		parts[index].content, setOffset = trackOffset(parts[index].content)
 		defer func() { setOffset(resultErr) }()

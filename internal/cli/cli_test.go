@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -107,4 +109,24 @@ func TestCommitCommandOfARunHasAllItsOptions(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "snapws|commit|/tmp/kept mount|--socket=/run/s|--request-id=job|--merge=union|--require-unchanged=a b|--require-unchanged=.|"+
 		"--require-head|--replayed-changes=skip|--author=ada|--message=It's $done|", string(words))
+}
+
+func TestCommitCommandOfARunHasEveryCommitFlag(t *testing.T) {
+	var options client.CommitOptions
+	command := &cobra.Command{}
+	addCommitFlags(command, &options)
+	values := map[string]string{"merge": "text", "replayed-changes": "save"}
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		require.NoError(t, flag.Value.Set(cmp.Or(values[flag.Name], "true")))
+		require.Contains(t, formatCommitCommand("", "/mount", options), " --"+flag.Name)
+	})
+}
+
+func TestProducerThatATimeoutPrecedesIsUnavailable(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	_, _, err := startProducer(ctx, []string{"true"})
+	require.Equal(t, 75, getExitCode(newErrorReport(err).Code), err)
+	_, _, err = startProducer(t.Context(), []string{"/absent"})
+	require.Equal(t, 1, getExitCode(newErrorReport(err).Code), err)
 }

@@ -120,21 +120,36 @@ func formatCommitCommand(socket, directory string, options client.CommitOptions)
 			}
 		}
 	}
+	addSwitch := func(name string, isSet bool) {
+		if isSet {
+			words = append(words, "--"+name)
+		}
+	}
 	addFlag("socket", socket)
 	addFlag("request-id", options.RequestID)
 	addFlag("merge", string(options.Merge))
 	for _, path := range options.RequireUnchanged {
 		addFlag("require-unchanged", cmp.Or(path, "."))
 	}
-	if options.RequireHead {
-		words = append(words, "--require-head")
-	}
+	addSwitch("require-head", options.RequireHead)
+	addSwitch("accept-torn-files", options.AcceptTornFiles)
+	addSwitch("accept-superseded", options.AcceptSuperseded)
+	addSwitch("accept-stale-reads", options.AcceptStaleReads)
 	addFlag("replayed-changes", string(cmp.Or(options.ReplayedChanges, client.ReplayedSkip)))
 	addFlag("save", options.Save...)
 	addFlag("omit", options.Omit...)
 	addFlag("author", options.Author)
 	addFlag("message", options.Message)
 	return strings.Join(words, " ")
+}
+
+// formatProposeCommand returns the shell command that repeats a run's proposal on its kept mount, and then removes that mount.
+func formatProposeCommand(socket, directory string) string {
+	operands := quoteWord(directory)
+	if socket != "" {
+		operands += " --socket=" + quoteWord(socket)
+	}
+	return "snapws checkpoint " + operands + " --propose && snapws unmount " + operands + " --discard"
 }
 
 // quoteWord quotes text for a POSIX shell.

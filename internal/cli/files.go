@@ -105,6 +105,8 @@ func (a *app) printCommitted(result client.CommitResult, err error) error {
 		out.printWarnings(result.Warnings)
 		if out.printSkipped(result.Skipped); result.Replayed {
 			out.printLine("Replayed: an earlier request with this ID gave generation %d of %s, and this command saved nothing", result.Generation, result.Workspace)
+		} else if result.Repeated {
+			out.printLine("Repeated: the mount's previous commit gave generation %d of %s, and this command saved nothing", result.Generation, result.Workspace)
 		} else if result.Changed {
 			out.printLine("Committed generation %d of %s", result.Generation, result.Workspace)
 		} else {

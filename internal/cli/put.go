@@ -84,7 +84,10 @@ func startProducer(ctx context.Context, arguments []string) (output io.Reader, s
 		err = producer.Start()
 	}
 	if err != nil {
-		cancel()
+		defer cancel()
+		if ctx.Err() != nil {
+			return nil, nil, apierror.New(apierror.Unavailable, "the command was not started, and nothing was committed: %w", context.Cause(ctx))
+		}
 		return nil, nil, apierror.New(apierror.InvalidArgument, "cannot start the command: %w", err)
 	}
 	wait := sync.OnceValue(producer.Wait)

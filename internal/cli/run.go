@@ -159,7 +159,9 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 			report.LeftPathsBase64 = append(report.LeftPathsBase64, []byte(path))
 		}
 	}
-	if errors.Is(err, client.ErrOutcomeUnknown) {
+	if errors.Is(err, client.ErrOutcomeUnknown) && options.Propose {
+		err = fmt.Errorf("%w\nTo do so, run: %s", err, formatProposeCommand(a.socket, report.KeptPath))
+	} else if errors.Is(err, client.ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w\nTo get the commit's one true result, run: %s", err, formatCommitCommand(a.socket, report.KeptPath, options.Commit))
 	}
 	switch {

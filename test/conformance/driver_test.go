@@ -42,6 +42,13 @@ type call struct {
 	// Limit is that of a listing, or the number of events after which a watch returns.
 	Limit     int   `json:"limit"`
 	TimeoutMs int64 `json:"timeout_ms"`
+	// Save is that of a commit or a run.
+	Save []string `json:"save,omitempty"`
+	// Scripts has the work of each execution of a run, for sh in its mount. Directory is the scratch directory.
+	Scripts          []string `json:"scripts,omitempty"`
+	Propose          bool     `json:"propose"`
+	DiscardOnFailure bool     `json:"discard_on_failure"`
+	ReadOnly         bool     `json:"read_only"`
 }
 
 type change struct {
@@ -52,20 +59,26 @@ type change struct {
 	Delete      bool `json:"delete"`
 	// Fails makes the content's reader fail in place of its end.
 	Fails bool `json:"fails"`
+	// SharesReader gives the change the one reader that all such changes of the call share.
+	SharesReader bool `json:"shares_reader"`
 }
 
 type reply struct {
 	// Code is empty after a success.
-	Code         string `json:"code"`
-	Message      string `json:"message"`
-	Retryable    bool   `json:"retryable"`
-	Generation   uint64 `json:"generation"`
-	GenerationID string `json:"generation_id"`
-	Changed      bool   `json:"changed"`
-	Replayed     bool   `json:"replayed"`
+	Code         string   `json:"code"`
+	Message      string   `json:"message"`
+	Retryable    bool     `json:"retryable"`
+	Generation   uint64   `json:"generation"`
+	GenerationID string   `json:"generation_id"`
+	Changed      bool     `json:"changed"`
+	Replayed     bool     `json:"replayed"`
+	Repeated     bool     `json:"repeated"`
+	Warnings     []string `json:"warnings"`
 	// Names are the conflicting, merged, listed or changed paths, or the listed workspaces.
 	Names [][]byte `json:"names"`
 	Data  []byte   `json:"data"`
+	// KeptPath is that of a run. Its Message, or after a success its Names, has the other mounts that stay.
+	KeptPath string `json:"kept_path"`
 }
 
 func (r reply) listNames() (names []string) {
@@ -125,7 +138,7 @@ func callGoClient(ctx context.Context, connected *client.Client, c call) reply {
 	defer cancel()
 	r, err := dispatchCall(ctx, connected, c)
 	if failure, ok := errors.AsType[*client.Error](err); ok {
-		r = reply{Code: string(failure.Code), Message: failure.Message, Retryable: failure.Code.IsRetryable()}
+		r = reply{Code: string(failure.Code), Message: failure.Message, Retryable: failure.Code.IsRetryable(), KeptPath: r.KeptPath}
 		for _, conflict := range failure.Conflicts {
 			r.Names = append(r.Names, []byte(conflict.Path))
 		}
@@ -136,7 +149,10 @@ func callGoClient(ctx context.Context, connected *client.Client, c call) reply {
 }
 
 func convertCommit(result client.CommitResult, err error) (reply, error) {
-	r := reply{Generation: result.Generation, GenerationID: result.GenerationID, Changed: result.Changed, Replayed: result.Replayed}
+	r := reply{
+		Generation: result.Generation, GenerationID: result.GenerationID, Changed: result.Changed, Replayed: result.Replayed,
+		Repeated: result.Repeated, Warnings: result.Warnings,
+	}
 	for _, path := range result.MergedPaths {
 		r.Names = append(r.Names, []byte(path))
 	}
@@ -144,10 +160,13 @@ func convertCommit(result client.CommitResult, err error) (reply, error) {
 }
 
 func convertChanges(changes []change) (converted []client.FileChange) {
+	sharedReader := strings.NewReader("shared")
 	for _, c := range changes {
 		content := io.Reader(strings.NewReader(strings.Repeat(c.Content, 1+c.RepeatCount)))
 		if c.Fails {
 			content = io.MultiReader(content, iotest.ErrReader(errors.New("the producer failed")))
+		} else if c.SharesReader {
+			content = sharedReader
 		}
 		converted = append(converted, client.FileChange{Path: string(c.Path), Content: content, Delete: c.Delete})
 	}
@@ -196,11 +215,32 @@ func dispatchCall(ctx context.Context, connected *client.Client, c call) (r repl
 		mount, err := connected.Mount(ctx, c.Workspace, c.Directory, client.MountOptions{})
 		return reply{Generation: mount.Generation}, err
 	case "commit":
-		return convertCommit(connected.Commit(ctx, c.Directory, client.CommitOptions{RequestID: c.RequestID, Merge: client.MergeMode(c.Merge)}))
+		return convertCommit(connected.Commit(ctx, c.Directory, client.CommitOptions{RequestID: c.RequestID, Merge: client.MergeMode(c.Merge), Save: c.Save}))
+	case "run":
+		return runScripts(ctx, connected, c)
 	case "unmount":
 		err = connected.Unmount(ctx, c.Directory, client.UnmountOptions{})
 	default:
 		err = errors.ErrUnsupported
+	}
+	return r, err
+}
+
+func runScripts(ctx context.Context, connected *client.Client, c call) (reply, error) {
+	options := client.RunOptions{
+		ScratchDirectory: c.Directory, Retries: len(c.Scripts) - 1, Propose: c.Propose, DiscardOnFailure: c.DiscardOnFailure,
+		Mount: client.MountOptions{ReadOnly: c.ReadOnly}, Commit: client.CommitOptions{RequireUnchanged: c.RequireUnchanged, Save: c.Save},
+	}
+	result, err := connected.Run(ctx, c.Workspace, options, func(ctx context.Context, mount client.Mount) error {
+		command := exec.CommandContext(ctx, "sh", "-ec", c.Scripts[0])
+		if command.Dir, c.Scripts = mount.Path, c.Scripts[1:]; command.Run() != nil {
+			return &client.Error{Code: client.ErrCommandFailed, Message: "the script failed"}
+		}
+		return nil
+	})
+	r := reply{Generation: result.Generation, KeptPath: result.KeptPath}
+	for _, path := range result.LeftPaths {
+		r.Names = append(r.Names, []byte(path))
 	}
 	return r, err
 }

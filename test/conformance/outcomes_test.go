@@ -3,26 +3,32 @@ package conformance
 import (
 	"context"
 	"encoding/pem"
+	"fmt"
 	"io"
 	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
+	"github.com/quillfern/snapws/test/testcluster"
 )
 
 // A mockServer answers a few calls as an executor would, unless the test has set a fault.
@@ -117,7 +123,7 @@ func (*mockServer) BeginCommit(context.Context, *pb.CommitRequest) (*pb.BeginCom
 }
 
 func (*mockServer) Commit(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error) {
-	return &pb.CommitResponse{Generation: 2, Changed: true, NeedsAcknowledgement: true}, nil
+	return &pb.CommitResponse{Generation: 2, Changed: true, NeedsAcknowledgement: true, Repeated: true, Warnings: []string{"warning"}}, nil
 }
 
 func (*mockServer) AcknowledgeCommit(context.Context, *pb.AcknowledgeCommitRequest) (*pb.AcknowledgeCommitResponse, error) {
@@ -136,6 +142,13 @@ func dropReply(_ http.ResponseWriter, request *http.Request) {
 func replyAsProxy(writer http.ResponseWriter, request *http.Request) {
 	_, _ = io.Copy(io.Discard, request.Body)
 	http.Error(writer, "no upstream", http.StatusServiceUnavailable)
+}
+
+// truncateReply is the reply that an HTTP/1.0 proxy passes on when the server dies. No client can decode it.
+func truncateReply(writer http.ResponseWriter, request *http.Request) {
+	_, _ = io.Copy(io.Discard, request.Body)
+	writer.Header().Set("Content-Type", request.Header.Get("Content-Type"))
+	_, _ = io.WriteString(writer, `{"work`)
 }
 
 func newUpload() call {
@@ -168,6 +181,27 @@ func TestUntrustedServerGetsNoToken(t *testing.T) {
 	require.Empty(t, methods)
 }
 
+// Without TCP keepalive a call, such as a watch, would wait forever after the gateway's machine has lost power.
+func TestFirstCallOfAConnectionHasTCPKeepalive(t *testing.T) {
+	t.Parallel()
+	mock := startMockServer(t, true)
+	mock.setFault("", func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		clientPort := netip.MustParseAddrPort(request.RemoteAddr).Port()
+		serverPort := netip.MustParseAddrPort(mock.server.Listener.Addr().String()).Port()
+		// The timer of an established connection is 02 for keepalive.
+		pattern := regexp.MustCompile(fmt.Sprintf(`:%04X \w+:%04X 01 \S+ 02:`, clientPort, serverPort))
+		assert.Eventually(t, func() bool {
+			table, _ := os.ReadFile("/proc/net/tcp")
+			return pattern.Match(table)
+		}, testcluster.WaitTimeout/2, 10*time.Millisecond)
+		replyAsProxy(writer, request)
+	})
+	startDriver(t, mock.options).requireCode(client.ErrUnavailable, call{Operation: "list_files", Workspace: "w"})
+	methods, _ := mock.getRequests()
+	require.Equal(t, "ListFiles", methods)
+}
+
 func testErrorCodes(d driver, _ *mockServer) {
 	for _, code := range []client.Code{
 		client.ErrNotFound, client.ErrAlreadyExists, client.ErrInvalidArgument, client.ErrLimitExceeded, client.ErrPermissionDenied,
@@ -180,7 +214,7 @@ func testErrorCodes(d driver, _ *mockServer) {
 }
 
 func testLostReplies(d driver, mock *mockServer) {
-	for _, fault := range []http.HandlerFunc{dropReply, replyAsProxy} {
+	for _, fault := range []http.HandlerFunc{dropReply, replyAsProxy, truncateReply} {
 		mock.setFault("", nil)
 		d.requireCode("", call{Operation: "list_workspaces"}) // The first failure is then on a pooled connection, if the client has a pool.
 		mock.setFault("", fault)
@@ -248,7 +282,10 @@ func testCommitProtocol(d driver, mock *mockServer) {
 		{"next", "none", "", "AcknowledgeCommit BeginCommit Commit AcknowledgeCommit"},
 	} {
 		mock.setFault(step.lostMethod, dropReply)
-		d.requireCode(step.expected, call{Operation: "commit", Directory: path.Join("/", d.t.Name(), "mount"), RequestID: step.requestID})
+		result := d.requireCode(step.expected, call{Operation: "commit", Directory: path.Join("/", d.t.Name(), "mount"), RequestID: step.requestID})
+		if step.expected == "" {
+			require.Equal(d.t, []any{true, []string{"warning"}}, []any{result.Repeated, result.Warnings})
+		}
 		methods, header := mock.getRequests()
 		require.Equal(d.t, step.expectedMethods, methods, "%+v", step)
 		if step.lostMethod == "Commit" {

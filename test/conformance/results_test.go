@@ -17,7 +17,12 @@ import (
 // TestResults runs against a real cluster.
 func TestResults(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, GatewayCount: 1})
+	testResults(t, "")
+}
+
+// testResults uses the nodes of binary, or those of this checkout for "".
+func testResults(t *testing.T, binary string) {
+	cluster := testcluster.Start(t, testcluster.Config{Binary: binary, StorageCount: 1, ExecutorCount: 1, GatewayCount: 1})
 	gateway, socket := cluster.Gateways[0], client.Options{Socket: cluster.Executors[0].GetOperatorSocket()}
 	grant := access.Grant{Subject: "back-end", Prefix: "gateway/", Rights: []access.Right{access.Read, access.Write, access.Admin}}
 	remote := client.Options{Endpoint: gateway.URL, CAFile: gateway.CAFile, Token: cluster.IssueToken(grant, time.Hour)}
@@ -33,6 +38,12 @@ func TestResults(t *testing.T) {
 		run(server+"/listing", options, testListing)
 	}
 	run("socket/mounts", socket, func(d driver, workspace string) { testMounts(d, workspace, cluster.NewPath(), cluster.NewPath()) })
+	run("socket/saved-output", socket, func(d driver, workspace string) { testSavedOutput(d, workspace, cluster) })
+	run("gateway/oversized", remote, func(d driver, workspace string) {
+		labels := map[string]string{"key": strings.Repeat("x", 5<<20)}
+		d.requireCode(client.ErrLimitExceeded, call{Operation: "update_labels", Workspace: workspace, Labels: labels})
+		d.requireCode(client.ErrLimitExceeded, call{Operation: "list_workspaces", Labels: labels})
+	})
 	run("socket/quota", socket, func(d driver, workspace string) {
 		d.requireCode("", call{Operation: "set_quota", Prefix: workspace + "/", Limit: 1})
 		d.requireCode("", call{Operation: "create", Workspace: workspace + "/first"})
@@ -50,7 +61,9 @@ func TestResults(t *testing.T) {
 	remote.Token = "not-a-token"
 	run("gateway/token", remote, func(d driver, workspace string) {
 		for _, c := range []call{{Operation: "create", Workspace: workspace}, {Operation: "list_files", Workspace: workspace}, newUpload()} {
-			d.requireCode(client.ErrPermissionDenied, c)
+			if denial := d.requireCode(client.ErrPermissionDenied, c); binary == "" {
+				require.Contains(d.t, denial.Message, "decides no earlier call")
+			}
 		}
 	})
 }
@@ -101,6 +114,8 @@ func testContents(d driver, workspace string) {
 	base := d.requireCode("", call{Operation: "create", Workspace: workspace})
 	failed := d.call(newCommit(workspace, base, newWrite("complete", "1"), change{Path: []byte("partial"), Content: "1", Fails: true}))
 	require.Equal(d.t, "invalid_argument", failed.Code, failed.Message)
+	shared := []change{{Path: []byte("a"), SharesReader: true}, {Path: []byte("b"), SharesReader: true}}
+	d.requireCode(client.ErrInvalidArgument, newCommit(workspace, base, shared...))
 
 	paths := []string{"empty", "large", "é\U0001F600\xff\xe2\x82x\xed\xa0\x80", "\ufeffmarked"}
 	large := change{Path: []byte(paths[1]), Content: "0123456", RepeatCount: 300_000}

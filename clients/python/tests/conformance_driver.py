@@ -5,6 +5,7 @@ import io
 import itertools
 import json
 import os
+import subprocess
 import sys
 from collections.abc import Iterable
 from typing import Any
@@ -38,15 +39,39 @@ def encode_version(result: Any) -> Message:
 
 
 def encode_commit(result: snapws.CommitResult) -> Message:
-    flags = {"changed": result.changed, "replayed": result.replayed}
+    flags = {name: getattr(result, name) for name in ("changed", "replayed", "repeated", "warnings")}
     return encode_version(result) | flags | encode_names(result.merged_paths)
 
 
-def decode_change(change: Message) -> snapws.Write | snapws.Deletion:
+def decode_change(change: Message, shared_reader: io.BytesIO) -> snapws.Write | snapws.Deletion:
     if change["delete"]:
         return snapws.Deletion(decode_path(change["path"]))
+    if change["shares_reader"]:
+        return snapws.Write(decode_path(change["path"]), shared_reader)
     content = change["content"].encode() * (1 + change["repeat_count"])
     return snapws.Write(decode_path(change["path"]), FailingReader(content) if change["fails"] else content)
+
+
+def run_scripts(client: snapws.Client, call: Message) -> Message:
+    scripts = iter(call["scripts"])
+    commit_options: Any = {name: iter(call[name]) for name in ("require_unchanged", "save") if name in call}
+    result = client.run(
+        call["workspace"],
+        lambda mount: subprocess.run(["sh", "-ec", next(scripts)], cwd=mount.path, check=True),
+        retries=len(call["scripts"]) - 1,
+        mount={"read_only": call["read_only"]},
+        commit=commit_options,
+        scratch_directory=call["directory"],
+        discard_on_failure=call["discard_on_failure"],
+        propose=call["propose"],
+    )
+    left_paths = encode_names(map(str, result.left_paths))
+    return {"generation": result.generation, "kept_path": str(result.kept_path or "")} | left_paths
+
+
+def encode_error(code: str, error: Exception) -> Message:
+    message = "\n".join([str(error), *getattr(error, "__notes__", [])])
+    return {"code": code, "message": message, "kept_path": str(getattr(error, "kept_path", None) or "")}
 
 
 def dispatch_call(client: snapws.Client, call: Message) -> Message:
@@ -57,7 +82,7 @@ def dispatch_call(client: snapws.Client, call: Message) -> Message:
             created = client.create(workspace, request_id=call["request_id"])
             return encode_version(created) | {"replayed": created.replayed}
         case "commit_files":
-            changes = map(decode_change, call["changes"])
+            changes = map(decode_change, call["changes"], itertools.repeat(io.BytesIO(b"shared")))
             options = commit_options | {"require_unchanged": call.get("require_unchanged", [])}
             return encode_commit(
                 client.commit_files(
@@ -85,7 +110,9 @@ def dispatch_call(client: snapws.Client, call: Message) -> Message:
         case "mount":
             return {"generation": client.mount(workspace, call["directory"]).generation}
         case "commit":
-            return encode_commit(client.commit(call["directory"], **commit_options))
+            return encode_commit(client.commit(call["directory"], save=call.get("save", []), **commit_options))
+        case "run":
+            return run_scripts(client, call)
         case "unmount":
             client.unmount(call["directory"])
         case operation:
@@ -100,10 +127,12 @@ def main() -> None:
         try:
             reply = dispatch_call(client.with_timeout(call["timeout_ms"] / 1000), call)
         except snapws.SnapwsError as error:
-            reply = {"code": error.code, "message": str(error), "retryable": error.retryable}
+            reply = encode_error(error.code, error) | {"retryable": error.retryable}
             reply |= encode_names(conflict.path for conflict in getattr(error, "conflicts", []))
         except ProducerError as error:
-            reply = {"code": "invalid_argument", "message": str(error)}
+            reply = encode_error("invalid_argument", error)
+        except subprocess.CalledProcessError as error:
+            reply = encode_error("command_failed", error)
         print(json.dumps(reply), flush=True)
 
 

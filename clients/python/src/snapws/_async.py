@@ -43,7 +43,7 @@ class PendingMount:
 
 async def _perform_step(step: Wait | Work) -> object:
     if isinstance(step, Work):
-        result = step.function()
+        result = step.call()
         return await result if inspect.isawaitable(result) else result
     if not step.connection:
         return await asyncio.sleep(step.seconds, False)

@@ -12,7 +12,7 @@ T = TypeVar("T")
 def _perform_step(step: Wait | Work) -> object:
     if isinstance(step, Wait):
         return step.block()
-    if inspect.iscoroutine(result := step.function()):
+    if inspect.iscoroutine(result := step.call()):
         result.close()
         raise TypeError("work is a coroutine function, which needs AsyncClient")
     return result

@@ -124,6 +124,8 @@ def _send_upload(method: str, request: Message, *parts: Message | BinaryIO) -> O
     A repeat with any other file that the failed call has read is refused.
     """
     files = [part for part in parts if not isinstance(part, dict)]
+    if len({id(file) for file in files}) < len(files):
+        raise InvalidArgumentError("two writes have the same file, which can be read only once: give each its own")
     for file in files:
         if id(file) in _consumed_uploads:
             raise InvalidArgumentError(
@@ -166,10 +168,9 @@ def _rewind_upload(upload: BinaryIO, offset: int) -> None:
         upload.seek(offset)
 
 
-def _is_pipe(content: object) -> bool:
-    with contextlib.suppress(OSError, ValueError):  # A file in memory has no descriptor.
-        if isinstance(content, io.IOBase):
-            return stat.S_IFMT(os.fstat(content.fileno()).st_mode) in (stat.S_IFIFO, stat.S_IFSOCK)
+def _is_pipe(content: BinaryIO) -> bool:
+    with contextlib.suppress(AttributeError, OSError, ValueError):  # A file in memory has no descriptor.
+        return stat.S_IFMT(os.fstat(content.fileno()).st_mode) in (stat.S_IFIFO, stat.S_IFSOCK)
     return False
 
 

@@ -1,5 +1,6 @@
 """The clean-up after an exception from a signal handler, which can bypass the exception handlers of an operation."""
 
+import os
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -12,12 +13,13 @@ class MountTracker:
     """Follows the calls of one mount or run from outside its generator, which an interrupt can end at any point."""
 
     def __init__(self, *, removes_ttl: bool) -> None:
-        self._removes_ttl = removes_ttl
+        self._removes_ttl, self._process_id = removes_ttl, os.getpid()
         self._mount_calls: dict[Path, Call] = {}
         """The calls whose mounts may exist, oldest first."""
         self._expiry_times: dict[Path, datetime] = {}
         """The earliest expiry of each mount whose TTL is not known to be removed."""
         self._committed_generations: dict[Path, int] = {}
+        self._checkpoint = ""
 
     def record_call(self, call: Call, response: Message | None) -> None:
         """Record call before it is sent, with response None, and after its success."""
@@ -34,6 +36,8 @@ class MountTracker:
                 self._expiry_times[resolved_path] = datetime.fromtimestamp(expiry_ns / 1e9, UTC)
         elif call.method == "Commit" and response.get("changed"):
             self._committed_generations[path] = int(response["generation"])
+        elif call.method == "Checkpoint":
+            self._checkpoint = operations._get_id(response["checkpoint"], "id")
         elif call.method == "Renew" and "ttlNs" not in response:
             self._expiry_times.pop(path, None)
         elif call.method in ("Unmount", "CancelMount"):
@@ -42,10 +46,12 @@ class MountTracker:
             self._mount_calls.pop(path, None)
 
     def clean_up(self, error: BaseException) -> Operation[None]:
-        """Remove each mount that error does not name, or else name it."""
-        yield Shielded(self._cancel_mounts(error), error, is_bounded=True)
+        """Remove each mount that error does not name, or else name it. A forked child leaves them to its parent."""
+        if os.getpid() == self._process_id:
+            yield Shielded(self._cancel_mounts(error), error, is_bounded=True)
 
     def _cancel_mounts(self, error: BaseException) -> Operation[None]:
+        errors.note_proposed(error, self._checkpoint)
         for path, call in reversed(list(self._mount_calls.items())):
             if not errors.is_mount_named(error, path):
                 try:
@@ -57,7 +63,8 @@ class MountTracker:
                         errors.note_left_mount(error, path)
                     else:
                         errors.note_kept_mount(error, path)
-            if path in self._expiry_times and not vars(error).get("kept_until"):
+            is_kept = vars(error).get("kept_path") == path
+            if is_kept and path in self._expiry_times and not vars(error).get("kept_until"):
                 try:
                     yield from operations.renew(path, ttl=0)
                 except errors.SnapwsError:

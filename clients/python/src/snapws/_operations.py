@@ -23,6 +23,7 @@ from ._protocol import (
     Shielded,
     StrPath,
     UnimplementedCallError,
+    UnknownFieldError,
     encode_duration,
 )
 from ._runroot import create_run_root
@@ -344,16 +345,13 @@ def mount(
     if cgroup is not None:
         message["cgroup"] = _encode_directory(cgroup)
     message |= {"checkpoint": checkpoint, "ttlNs": encode_duration(ttl), "discardsOnExpiry": on_expiry == "discard"}
-    while True:
-        try:
-            return _decode_mount((yield from _send_mount(Call("Mount", message, is_mutation=True))))
-        except InvalidArgumentError as error:
-            field = next(
-                (name for name in ("runPreconditions", "runOverrides") if name in message and name in str(error)), None
-            )
-            if field is None:
-                raise
-            del message[field]  # An executor of an earlier release refuses the field.
+    try:
+        return _decode_mount((yield from _send_mount(Call("Mount", message, is_mutation=True))))
+    except UnknownFieldError as error:
+        if error.field != "runOverrides":
+            raise
+    del message["runOverrides"]  # It is a hint, which the run repeats in its commit. Release 6d97976 lacks it.
+    return _decode_mount((yield from _send_mount(Call("Mount", message, is_mutation=True))))
 
 
 def _send_mount(call: Call) -> Operation[Message]:
@@ -566,6 +564,8 @@ def _decode_commit(response: Message) -> results.CommitResult:
         timings=response.get("timings", {}),
         generation_id=_get_id(response, "generationId"),
         merged_paths=[os.fsdecode(base64.b64decode(path)) for path in response.get("mergedPaths", [])],
+        repeated=response.get("repeated", False),
+        warnings=response.get("warnings", []),
     )
 
 

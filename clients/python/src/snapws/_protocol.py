@@ -9,6 +9,7 @@ import io
 import json
 import math
 import os
+import re
 import select
 import socket
 import ssl
@@ -21,6 +22,7 @@ from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from http import HTTPStatus
 from pathlib import Path
+from types import AsyncGeneratorType, GeneratorType
 from typing import Any, BinaryIO, Self, TypeAlias, TypeVar, cast
 
 import h11
@@ -56,6 +58,8 @@ _UPLOAD_BYTES = 256 << 10
 _PROGRESS_INTERVAL_SECONDS = 0.2
 _ENVELOPE_HEADER = struct.Struct(">BI")
 _END_OF_STREAM = 2
+_UNKNOWN_FIELD_PATTERN = r'the JSON is not a valid \w+: proto:\s\(line \d+:\d+\): unknown field "(\w+)"$'
+"""How every release refuses a JSON request with a field that it does not know."""
 _FIXED_LENGTHS = {1: 8, 5: 4}
 _ERROR_CLASSES = {error.code: error for error in vars(errors).values() if hasattr(error, "retryable")}
 
@@ -124,6 +128,12 @@ class Work:
     """Call the user's function. The asyncio client also awaits its result."""
 
     function: Callable[[], object]
+
+    def call(self) -> object:
+        result = self.function()
+        if isinstance(result, GeneratorType | AsyncGeneratorType):
+            raise TypeError("work returned a generator, whose code a run does not execute; expected a plain function")
+        return result
 
 
 Operation: TypeAlias = Generator[Call | ReadSettings | RestartTimeout | Shielded | Wait | Work, Any, T]
@@ -371,9 +381,13 @@ class _Exchange:
             pass
         if (b"content-type", b"application/json") not in response.headers or not self._body.startswith(b"{"):
             if response.status_code == HTTPStatus.NOT_FOUND:
-                raise UnimplementedCallError(f"the executor does not implement {self._call.method}")
+                server = self._settings.describe_server()
+                raise UnimplementedCallError(f"{server} does not implement {self._call.method}, so upgrade it")
             raise self._describe_lost_reply(f"HTTP status {response.status_code}")
-        message: Message = json.loads(self._body)
+        try:
+            message: Message = json.loads(self._body)
+        except ValueError as error:  # Behind an HTTP/1.0 proxy, only this shows that a response was cut off.
+            raise self._describe_lost_reply(f"the response is incomplete: {error}") from error
         if not is_success:
             raise self._decode_error(message)
         return message
@@ -592,6 +606,13 @@ class _Exchange:
         return error_class(f"no reply from {self._settings.describe_server()}: {reason}")
 
     def _decode_error(self, error: Message) -> errors.SnapwsError:
+        if unknown := re.match(_UNKNOWN_FIELD_PATTERN, error.get("message", "")):
+            server = self._settings.describe_server()
+            refusal = UnknownFieldError(
+                f"{server} is too old to know {unknown[1]}, and nothing was changed: upgrade it"
+            )
+            refusal.field = unknown[1]
+            return refusal
         for detail in error.get("details", []):
             if detail["type"] == "snapws.v1.Error":
                 return decode_error_detail(base64.b64decode(detail["value"] + "=="))
@@ -627,6 +648,12 @@ class Stream(_Exchange):
 
 class UnimplementedCallError(errors.InternalError):
     """The executor is older than this client."""
+
+
+class UnknownFieldError(errors.InvalidArgumentError):
+    """The server is older than this client."""
+
+    field = ""
 
 
 def decode_error_detail(data: bytes) -> errors.SnapwsError:

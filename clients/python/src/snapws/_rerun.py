@@ -3,11 +3,12 @@
 import contextlib
 import functools
 import os
+import re
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from datetime import datetime
 from pathlib import Path
-from typing import TypedDict, TypeVar
+from typing import Any, TypedDict, TypeVar, cast
 
 from . import _checkpoints, errors
 from . import _operations as operations
@@ -55,6 +56,12 @@ class CommitOptions(TypedDict, total=False):
     """The default is "skip"."""
 
 
+Options = TypeVar("Options", MountOptions, CommitOptions)
+_LIST_OPTIONS = ("track_reads", "require_unchanged", "save", "omit", "paths")
+_RETENTION_ADVICE = r'(?s)\s((The mount( at "[^\n]*")?|It) keeps its|The changes are still in) .*'
+"""The end of an executor's refusal, which says how to save the changes that the mount retains."""
+
+
 def run(
     workspace: str,
     work: Callable[[MountInfo], object],
@@ -69,10 +76,11 @@ def run(
     """Mount workspace, call work, commit unless it raises, and unmount. The timeout bounds each mount and commit.
 
     After a conflict, up to retries times, reserve the conflicting paths and call work on a new snapshot.
-    Unsaved work is discarded only when a later execution supersedes it: the exception names the mount that is kept.
+    Unsaved work is discarded only when a later execution, whose work has returned, supersedes it.
     An earlier commit with the same request_id supersedes it too. If that is known at the start, work is not called.
-    discard_on_failure keeps no mount after an exception, unless the outcome of the commit is unknown.
-    After OutcomeUnknownError, call commit on its kept_path with the same commit options.
+    An exception names the mount that is kept. Its committed_generation is never that of a commit inside work.
+    discard_on_failure keeps no mount after an exception, unless the outcome of the commit or proposal is unknown.
+    After OutcomeUnknownError, call commit on its kept_path with the same commit options, or checkpoint with propose.
     The preconditions in commit hold for every commit of a mount, also a later one, except through its mount socket.
     Each mount has a TTL, by default an hour, which is renewed. The one that is kept loses it.
     scratch_directory holds the mounts. The default is this user's run root, which isolated runs cannot reach.
@@ -88,19 +96,18 @@ def run(
         raise errors.InvalidArgumentError(
             "a rerun needs the newest snapshot, so retries excludes a generation and a checkpoint"
         )
-    if commit and (request_id := commit.get("request_id")) and not (mount and mount.get("read_only")):
-        preconditions = commit.get("require_unchanged", ()), commit.get("require_head", False)
+    mount, commit = _copy_options(mount or MountOptions()), _copy_options(commit or CommitOptions())
+    preconditions = commit.get("require_unchanged", ()), commit.get("require_head", False)
+    if mount.get("read_only") and any(preconditions):
+        raise errors.InvalidArgumentError(
+            "a read-only run makes no commit, so nothing would check its preconditions; use check inside the run"
+        )
+    if (request_id := commit.get("request_id")) and not mount.get("read_only"):
         first = yield from operations.look_up_run(workspace, request_id, commit.get("to_fork", ""), *preconditions)
         if first:
             return first
-    commit = (commit or CommitOptions()).copy()
-    if not isinstance(required_paths := commit.get("require_unchanged", ()), str):
-        commit["require_unchanged"] = list(required_paths)  # Each execution needs them, and an iterator has one pass.
-    for option in ("save", "omit"):
-        if option in commit and not isinstance(commit[option], str):
-            commit[option] = list(commit[option])
     state = _Run(
-        workspace, work, mount or {}, commit, Path(scratch_directory or create_run_root()).absolute(), proposes=propose
+        workspace, work, mount, commit, Path(scratch_directory or create_run_root()).absolute(), proposes=propose
     )
     try:
         while True:
@@ -112,10 +119,20 @@ def run(
     except GeneratorExit:
         raise
     except BaseException as error:
-        yield Shielded(state.end_with_error(error, discards=discard_on_failure), error)
+        if not state.is_forked():
+            yield Shielded(state.end_with_error(error, discards=discard_on_failure), error)
         raise
     finally:
         state.stop_renewals()
+
+
+def _copy_options(options: Options) -> Options:
+    """Make a list of each iterable, because every execution needs its items, and an iterator has one pass."""
+    copies = {
+        name: list(value) if name in _LIST_OPTIONS and not isinstance(value, str | None) else value
+        for name, value in cast(Mapping[str, Any], options).items()
+    }
+    return cast(Options, copies)
 
 
 def _restart_timeout(operation: Operation[T]) -> Operation[T]:
@@ -141,16 +158,23 @@ class _Run:
         self._is_checkpoint_copy = bool(mount_options.get("read_only") and mount_options.get("checkpoint"))
         """The changes of a read-only mount are those of its checkpoint, which stays."""
         self.scopes: dict[Path, Scope] = {}
+        self._process_id = os.getpid()
         self._is_outcome_unknown = False
+        self._is_work_complete = True
+        """False from the call of work until it returns. An incomplete execution supersedes no earlier one."""
         self._committed_generation = 0
         self._contended_paths: set[str] = set()
         self._refusal_count = self.execution_count = 0
         self.kept_path: Path | None = None
         self._kept_until: datetime | None = None
         self._left_paths: list[Path] = []
-        """The mounts beside kept_path that could not be removed. They keep their TTL."""
+        """The mounts that stay beside kept_path. They keep their TTL."""
         self._conflicts: list[Conflict] = []
         self._timings: dict[str, float] = {}
+
+    def is_forked(self) -> bool:
+        """Return whether this is a child that work has forked. Its exception, such as SystemExit, ends no mount."""
+        return os.getpid() != self._process_id
 
     @contextlib.contextmanager
     def _measure(self, phase: str) -> Iterator[None]:
@@ -176,13 +200,13 @@ class _Run:
             mount = yield from self._mount(path, reservation)
         path = mount.path
         self.execution_count += 1
-        is_committing = False
+        self._is_work_complete = False
         self.scopes[path] = Scope(mount)
         try:
             yield from self.scopes[path].start_renewals()
             with self._measure("command"):
                 yield Work(functools.partial(self._work, mount))
-            is_committing = not self._proposes
+            self._is_work_complete = True
             with self._measure("commit"):
                 commit = (
                     yield from self._propose(mount) if self._proposes else self._commit(mount, reservation, is_last)
@@ -190,8 +214,12 @@ class _Run:
         except GeneratorExit:
             raise
         except BaseException as error:
-            yield Shielded(self._end_failed_execution(mount, path, error if is_committing else None), error)
-            if is_last or not is_committing or not isinstance(error, errors.ConflictError):
+            if self.is_forked():
+                raise
+            if not self._is_work_complete:
+                errors.clear_committed(error)
+            yield Shielded(self._end_failed_execution(mount, path, error if self._is_work_complete else None), error)
+            if is_last or not self._is_work_complete or not isinstance(error, errors.ConflictError):
                 raise
             self._refusal_count += 1
             self._conflicts += error.conflicts
@@ -215,6 +243,7 @@ class _Run:
             kept_until=self._kept_until,
             generation_id=commit.generation_id,
             checkpoint=self._checkpoint,
+            warnings=commit.warnings,
         )
 
     def _end_saved_execution(self, path: Path, commit: CommitResult) -> Operation[None]:
@@ -235,7 +264,7 @@ class _Run:
     ) -> Operation[None]:
         # Any exception but the executor's answer can have interrupted a commit that is applied.
         is_interrupted = commit_error is not None and not isinstance(commit_error, errors.SnapwsError)
-        if is_interrupted and not self._commit_options.get("to_fork"):
+        if is_interrupted and not self._proposes and not self._commit_options.get("to_fork"):
             # If nothing is left to save, another commit only reports the result of the interrupted one.
             with contextlib.suppress(Exception):
                 if not (yield from operations.get_status(path)).changes:
@@ -245,14 +274,14 @@ class _Run:
         self._is_outcome_unknown = is_interrupted or isinstance(commit_error, errors.OutcomeUnknownError)
         if self._is_outcome_unknown or isinstance(commit_error, errors.ConflictError):
             yield from self._replace_kept_mount(path)
-        elif failure := (yield from _try_unmount(path, discard=self._is_checkpoint_copy)):
-            if isinstance(failure, errors.UncommittedChangesError) or (yield from _has_changes(path)):
+        elif (yield from _try_unmount(path, discard=self._is_checkpoint_copy)):
+            if self._is_work_complete:
                 yield from self._replace_kept_mount(path)
             else:
                 self._add_left_mount(path)
 
     def _add_left_mount(self, path: Path) -> None:
-        """Record a mount that could not be removed, and that supersedes no other."""
+        """Record a mount that stays, and that supersedes no other."""
         if self.kept_path:
             self._left_paths.append(path)
         else:
@@ -261,8 +290,9 @@ class _Run:
     def end_with_error(self, error: BaseException, *, discards: bool) -> Operation[None]:
         """Discard the kept mount, or hand it over to the caller."""
         errors.note_committed(error, self._committed_generation)
+        errors.note_proposed(error, self._checkpoint)
         if discards and not self._is_outcome_unknown:
-            yield from self._replace_kept_mount(None)
+            yield from self._discard_mounts(error)
         yield from self._confirm_kept_mount()
         if self.kept_path:
             errors.note_kept_mount(error, self.kept_path)
@@ -270,12 +300,23 @@ class _Run:
         for path in self._left_paths:
             errors.note_left_mount(error, path)
 
+    def _discard_mounts(self, error: BaseException) -> Operation[None]:
+        for path in self._left_paths.copy():
+            if not (yield from _try_unmount(path, discard=True)):
+                self._left_paths.remove(path)
+        if self.kept_path and not (yield from _try_unmount(self.kept_path, discard=True)):
+            self.kept_path = None
+            if self._is_work_complete and isinstance(error, errors.SnapwsError):
+                cause = re.sub(_RETENTION_ADVICE, "", str(error))
+                error.args = (f"{cause}\nThe run has discarded the mount and its changes, as requested.",)
+
     def stop_renewals(self) -> None:
         try:
             for scope in self.scopes.values():
                 scope.stop_renewals()
         except BaseException as error:  # A KeyboardInterrupt here replaces the run's result or exception.
             errors.note_committed(error, self._committed_generation)
+            errors.note_proposed(error, self._checkpoint)
             if self.kept_path:
                 errors.note_kept_mount(error, self.kept_path)
             raise
@@ -307,8 +348,10 @@ class _Run:
         try:
             proposal = yield from _restart_timeout(_checkpoints.checkpoint(mount.path, propose=True))
         except errors.OutcomeUnknownError as error:
-            # Two proposals of one mount cannot both be merged, so a repeat is safe.
-            raise errors.UnavailableError(f"the proposal may not exist; checkpoint the kept mount: {error}") from error
+            raise errors.OutcomeUnknownError(
+                "the proposal may exist, so do not repeat the run; propose the kept mount again, "
+                f"since only one of its proposals can be merged: {error}"
+            ) from error
         self._checkpoint = proposal.checkpoint
         return CommitResult(
             self._workspace, mount.generation, False, 0, proposal.skipped, False, generation_id=mount.generation_id
@@ -348,7 +391,7 @@ class _Run:
     def _replace_kept_mount(self, path: Path | None) -> Operation[None]:
         superseded, self.kept_path = self.kept_path, path
         if superseded and (yield from _try_unmount(superseded, discard=True)):
-            self._add_left_mount(superseded)
+            self._left_paths.append(superseded)
 
 
 def _try_unmount(path: Path, *, discard: bool = False) -> Operation[errors.SnapwsError | None]:
@@ -358,12 +401,3 @@ def _try_unmount(path: Path, *, discard: bool = False) -> Operation[errors.Snapw
     except errors.SnapwsError as error:
         return error
     return None
-
-
-def _has_changes(path: Path) -> Operation[bool]:
-    """Return whether the mount at path is known to have uncommitted changes of content."""
-    try:
-        status = yield from _restart_timeout(operations.get_status(path))
-    except errors.SnapwsError:
-        return False
-    return any(change.kind != "touched" for change in status.changes)

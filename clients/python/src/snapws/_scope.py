@@ -54,6 +54,7 @@ class Scope:
         """That of the last commit of the with block."""
         self.kept_until = info.mounted_time + info.ttl if info.ttl else None
         """The earliest time at which the mount can expire, or None once the executor has confirmed that it cannot."""
+        self._process_id = os.getpid()
         self._is_unmounted = False
         self._is_stopped = threading.Event()
         self._hold = contextlib.ExitStack()
@@ -82,7 +83,7 @@ class Scope:
             except errors.NotFoundError:
                 self.stop_renewals()
             except errors.SnapwsError:
-                pass  # The executor is not accepting renewals, so the TTL is not running.
+                pass  # The lock on the path counts as a renewal, as after the token has expired.
 
     def _send_renewal(self, ttl: timedelta | None) -> Operation[timedelta | None]:
         start = datetime.now(UTC)
@@ -133,7 +134,8 @@ class Scope:
         self.stop_renewals()
 
     def _unmount(self, path: Path, pending_error: BaseException | None) -> Operation[None]:
-        if self._is_unmounted:
+        # A child that the block has forked leaves it by SystemExit, while its parent still uses the mount.
+        if self._is_unmounted or (pending_error and os.getpid() != self._process_id):
             return
         try:
             yield from operations.end_own_mount(path, mount_id=self.info.mount_id)

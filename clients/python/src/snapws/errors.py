@@ -126,11 +126,26 @@ def note_committed(error: BaseException, generation: int) -> None:
         vars(error)["committed_generation"] = generation
 
 
+def clear_committed(error: BaseException) -> None:
+    """Remove committed_generation from an exception of a run's work, because it is not that of the run."""
+    if generation := vars(error).get("committed_generation"):
+        error.add_note(f"generation {generation} is that of a commit inside work; the enclosing run committed nothing")
+        vars(error)["committed_generation"] = 0
+
+
+def note_proposed(error: BaseException, checkpoint: str) -> None:
+    """Give any exception a note and the attribute checkpoint, unless that is empty."""
+    if checkpoint and vars(error).get("checkpoint") != checkpoint:
+        error.add_note(f"the run proposed checkpoint {checkpoint}")
+        vars(error)["checkpoint"] = checkpoint
+
+
 def note_kept_mount(error: BaseException, path: Path) -> None:
     """Give any exception, a cancellation included, a note and the attribute kept_path."""
     if vars(error).get("kept_path") != path:
         error.add_note(f"the mount is kept at {str(path)!r}")
         vars(error)["kept_path"] = path
+        vars(error).pop("kept_until", None)  # It is that of an inner block's mount.
 
 
 def note_expiry(error: BaseException, kept_until: datetime | None) -> None:
@@ -142,7 +157,7 @@ def note_expiry(error: BaseException, kept_until: datetime | None) -> None:
 
 def note_left_mount(error: BaseException, path: Path) -> None:
     """Name a mount beside that of kept_path."""
-    error.add_note(f"the mount at {str(path)!r} could not be removed")
+    error.add_note(f"the mount at {str(path)!r} is left in place")
 
 
 def is_mount_named(error: BaseException, path: Path) -> bool:

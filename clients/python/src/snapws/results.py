@@ -126,6 +126,10 @@ class CommitResult:
     """Set only by put, for a later put or watch that names generation."""
     merged_paths: list[str] = field(default_factory=list)
     """The files of commit_files or put whose saved content may have another commit's changes. Read them again."""
+    warnings: list[str] = field(default_factory=list)
+    """Effects that the caller may not expect, such as a move of the workspace to another Git branch."""
+    repeated: bool = False
+    """Whether this call saved nothing, and reports the mount's previous commit, whose caller may have that result."""
 
 
 @dataclass(frozen=True)
@@ -280,6 +284,8 @@ class RunResult:
     """As in CommitResult."""
     checkpoint: str = ""
     """The ID of the proposal of a run with propose. generation is then the run's base."""
+    warnings: list[str] = field(default_factory=list)
+    """As in CommitResult."""
 
 
 @dataclass(frozen=True)
