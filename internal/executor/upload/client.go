@@ -10,6 +10,7 @@ import (
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/memorylimit"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -42,6 +43,9 @@ type Session interface {
 // maxConcurrentParts bounds the bytes of concurrent uploads, in units of maxPartBytes.
 const maxConcurrentParts = 4
 
+// uploadBufferBytes is about the memory of one upload, however little it sends.
+const uploadBufferBytes = 4 << 20
+
 // Client holds what the uploads of one executor share.
 type Client struct {
 	storage     Storage
@@ -49,9 +53,14 @@ type Client struct {
 	fetcher     Fetcher
 	session     Session
 	uploadBytes *semaphore.Weighted
+	// minUploadBytes is the least that an upload takes of uploadBytes, which bounds their number by the memory limit.
+	minUploadBytes int64
 }
 
 // NewClient returns a Client.
 func NewClient(storage Storage, packs Packs, fetcher Fetcher, session Session) *Client {
-	return &Client{storage: storage, packs: packs, fetcher: fetcher, session: session, uploadBytes: semaphore.NewWeighted(maxConcurrentParts * maxPartBytes)}
+	capacity, maxUploadCount := maxConcurrentParts*maxPartBytes, memorylimit.GetBudget(8, 8*uploadBufferBytes, 256*uploadBufferBytes)/uploadBufferBytes
+	return &Client{
+		storage: storage, packs: packs, fetcher: fetcher, session: session, uploadBytes: semaphore.NewWeighted(capacity), minUploadBytes: capacity / maxUploadCount,
+	}
 }

@@ -167,10 +167,11 @@ func (u *Uploader) uploadPart(ctx context.Context, p *part, read snapshot.ChunkR
 	for index, m := range p.missing {
 		refs[index] = m.getRef()
 	}
-	if err := u.uploadBytes.Acquire(ctx, p.missingBytes); err != nil {
+	weight := max(p.missingBytes, u.minUploadBytes)
+	if err := u.uploadBytes.Acquire(ctx, weight); err != nil {
 		return err
 	}
-	defer u.uploadBytes.Release(p.missingBytes)
+	defer u.uploadBytes.Release(weight)
 	isSeeded := max(u.ExpectedBytes, p.missingBytes) <= maxSeedBytes && !u.IsCheckpoint
 	upload := u.packs.UploadStriped
 	if u.mountID == nil && !u.IsCheckpoint {
