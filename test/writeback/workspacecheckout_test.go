@@ -135,6 +135,40 @@ func TestDeliberateRemovalOfATrackedNoteIsSaved(t *testing.T) {
 	})
 }
 
+func TestAdviceForTheRebaseOfAPrivateCheckoutKeepsItPrivate(t *testing.T) {
+	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newAgentWorkspace(t, cluster, "")
+		r := w.mount(0, startJob)
+		w.change("echo main > src/deep/b; git commit -qam main; echo note > memory/new.md")
+		require.Contains(t, r.failRebase(client.RebaseOptions{}).Message, "git switch BRANCH")
+		r.execute("git switch -q main").rebase(client.RebaseOptions{})
+		require.Empty(t, r.execute("git switch -q -; test -e memory/new.md").commit(plain).Warnings)
+		require.Equal(t, "main base main job", w.inspectHead("git branch --show-current; git status -suno; cat src/a src/deep/b; git show job:src/a"))
+	})
+}
+
+func TestBranchThatRemovesAPackageSkipsTheDeletionOfItsOutputs(t *testing.T) {
+	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newAgentWorkspace(t, cluster, "mkdir -p p/build; echo build/ > p/.gitignore; echo 1 > p/build/a; git add p; git commit -qm p")
+		w.change("git switch -qc job; git rm -qr p; git commit -qm job; rm -r p")
+		require.Equal(t, "1", w.inspectHead("cat p/build/a"))
+	})
+}
+
+func TestUntrackedFileStaysOnlyIfItsDirectoryMoved(t *testing.T) {
+	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for script, expected := range map[string]string{
+			"git mv src/deep moved":                                  "./src/deep/task",
+			"git mv src moved; echo edit >> moved/deep/task":         "./moved/deep/task ./src/deep/task",
+			"mkdir done; mv src/deep/task done; git rm -qr src/deep": "./done/task",
+		} {
+			w := newAgentWorkspace(t, cluster, "echo 1 > src/deep/task")
+			w.change("git switch -qc job; " + script + "; git commit -qam job")
+			require.Equal(t, expected, w.inspectHead("find . -name task | sort"), script)
+		}
+	})
+}
+
 func TestOriginalHeadOfAnOlderBaseYields(t *testing.T) {
 	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newAgentWorkspace(t, cluster, "")

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path"
 	"regexp"
 	"runtime"
 	"slices"
@@ -83,7 +82,6 @@ type PrivateCheckouts struct {
 
 // FindPrivateCheckouts examines each repository whose HEAD is among the changes. It reads nothing if there is none.
 func FindPrivateCheckouts(ctx context.Context, input CheckoutInput) (result PrivateCheckouts, _ error) {
-	input.FindMoves = sync.OnceValues(input.FindMoves)
 	for _, listed := range input.Changes {
 		prefix, isHead := strings.CutSuffix(listed.GetPath(), ".git/HEAD")
 		if !isHead || listed.Group == nil || prefix != "" && !strings.HasSuffix(prefix, "/") {
@@ -207,9 +205,7 @@ func (c *checkoutPlan) plan(ctx context.Context, baseBranch, branch string) erro
 	}
 	c.skipsFiles = true
 	c.skipGitFiles()
-	if err := c.skipMovedFiles(); err != nil {
-		return err
-	}
+	c.skipMovedFiles()
 	if err := c.skipOutputs(); err != nil {
 		return err
 	}
@@ -386,53 +382,6 @@ func (c *checkoutPlan) proveFiles(ctx context.Context, entries gitindex.Entries)
 		})
 	}
 	return group.Wait()
-}
-
-// skipMovedFiles skips the move of each untracked file that went with a directory of tracked ones, as in `git mv`, which the workspace keeps.
-// A target with other content is saved.
-func (c *checkoutPlan) skipMovedFiles() error {
-	isKept := map[string]bool{}
-	for path := range c.reasons {
-		if parent, _ := manifest.SplitPath(path); !IsInGitDirectory(path) {
-			for ; parent != "" && !isKept[parent] && !c.Own.Tree.Get(parent).Exists(); parent, _ = manifest.SplitPath(parent) {
-				isKept[parent] = true
-			}
-		}
-	}
-	if len(isKept) == 0 {
-		return nil
-	}
-	type fileKey struct {
-		name, target string
-		content      contentID
-	}
-	getKey := func(entry manifest.Entry) fileKey {
-		return fileKey{path.Base(entry.Path), entry.Target, getContentID(entry)}
-	}
-	sources, isSource := map[fileKey][]manifest.Entry{}, map[string]bool{}
-	for change := range c.allWorkTreeChanges {
-		if source := change.Before; c.reasons[source.Path] == "" && IsBelowAny(source.Path, isKept) && c.Outputs.IsSource(source) {
-			sources[getKey(source)], isSource[source.Path] = append(sources[getKey(source)], source), true
-		}
-	}
-	if len(sources) == 0 {
-		return nil
-	}
-	for change := range c.allWorkTreeChanges {
-		for _, source := range sources[getKey(change.After)] {
-			if !change.Before.Exists() && source.HasSameContent(change.After) {
-				c.reasons[source.Path], c.reasons[change.After.Path] = ReasonPrivateCheckout, ReasonPrivateCheckout
-			}
-		}
-	}
-	moves, err := c.FindMoves()
-	for _, move := range moves {
-		if targetParent, name := manifest.SplitPath(move.Target); isSource[move.Source] && name == path.Base(move.Source) && !c.isShared(move.Target) &&
-			targetParent != "" && !c.Saved.Tree.Get(targetParent).Exists() {
-			c.reasons[move.Source] = ReasonPrivateCheckout
-		}
-	}
-	return err
 }
 
 // skipOutputs skips the regenerable paths of the work tree, which were built from its sources, unless they are required or saved per path.

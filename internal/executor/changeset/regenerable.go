@@ -35,7 +35,8 @@ type Outputs struct {
 	ctx     context.Context //nolint:containedctx // It serves one call.
 
 	// mutex guards the remaining fields.
-	mutex       sync.Mutex
+	mutex sync.Mutex
+	// ignores are those of the base and of the capture.
 	ignores     []*gitrepo.IgnoreMatcher
 	trackers    []*gitindex.Tracker
 	isAtomic    func(path string) bool
@@ -225,8 +226,13 @@ func (o *Outputs) isTagged(directory string) bool {
 }
 
 // isIgnoredItself reports whether both the base and the capture ignore path, and no directory above it.
+// The capture has no say if it has deleted path, perhaps with the file that ignored it.
 func (o *Outputs) isIgnoredItself(path string, isDirectory bool) bool {
-	for _, ignores := range o.ignores {
+	matchers := o.ignores
+	if o.saved.Get(path).Exists() && !o.own.Get(path).Exists() {
+		matchers = matchers[:1]
+	}
+	for _, ignores := range matchers {
 		root, err := ignores.FindIgnoredRoot(o.ctx, path, isDirectory)
 		if o.recordError(err); root != path {
 			return false

@@ -100,7 +100,7 @@ func (c optionalCase) isOptional(path string) bool {
 		const tag = "cache/CACHEDIR.TAG"
 		return (c.base.hasPath(tag) || !c.base.hasPath("cache")) && (c.own.hasPath(tag) || !c.own.hasPath("cache"))
 	case strings.Contains(path, "target/"):
-		return isIgnored(c.base) && isIgnored(c.own)
+		return isIgnored(c.base) && (isIgnored(c.own) || !c.own.hasPath(path[:strings.LastIndexByte(path, '/')]))
 	}
 	return strings.Contains(path, "build/") || strings.HasPrefix(path, "__pycache__/")
 }

@@ -7,10 +7,14 @@ import (
 
 	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/merge"
+	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
+
+// privateRebaseAdvice precedes that of --ours, which would show upstream's files as uncommitted changes of the run's branch.
+const privateRebaseAdvice = "  git switch BRANCH; snapws rebase DIR; git switch -   rebase on the workspace's branch, which keeps this one private\n"
 
 // RebasePlan is a mount's unsaved work, expressed on top of a newer generation.
 type RebasePlan struct {
@@ -98,6 +102,8 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 		if err := m.ResolveDeletions(ctx, request.GetDeletions(), moves); err != nil {
 			return nil, err
 		}
+	} else if l.hasPrivateCheckoutConflict(m) {
+		advice = privateRebaseAdvice
 	} else if request.GetMerge() == pb.MergeMode_MERGE_MODE_NONE {
 		advice = rebaseMergeAdvice
 	}
@@ -114,4 +120,11 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 		}
 	}
 	return plan, nil
+}
+
+// hasPrivateCheckoutConflict reports whether m has a conflict in a repository whose checkout the run has moved to another branch.
+func (l *CommitState) hasPrivateCheckoutConflict(m *merge.Merger) bool {
+	return l.rules.HasPrivateCheckout() && slices.ContainsFunc(sortKeys(m.Unresolved), func(path string) bool {
+		return pathrules.IsGitDirectory(m.Own, path) && !m.Own.Get(path+"/HEAD").HasSameContent(m.Saved.Get(path+"/HEAD"))
+	})
 }
