@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -15,9 +16,11 @@ const (
 	// unaryBodyTimeout bounds the reception of a request that is one message.
 	unaryBodyTimeout = 30 * time.Second
 	// expiryGrace lets a stream report its token's expiry. After it, the connection of a caller that does not read is closed.
-	expiryGrace       = 2 * time.Second
-	maxDiscardedBytes = 64 << 10
-	maxVerifiedTokens = 16384
+	expiryGrace = 2 * time.Second
+	// storageCheckTimeout precedes the call's own timeout, which only its handler reads.
+	storageCheckTimeout = 5 * time.Second
+	maxDiscardedBytes   = 64 << 10
+	maxVerifiedTokens   = 16384
 )
 
 // OperatorSocketName is the socket that needs no token, in the data directory of an executor that has a Guard.
@@ -126,6 +129,21 @@ func (g *Guard) admitRequest(request *http.Request, c *call) (err error) {
 	}
 	c.admission, err = g.limiter.admitCall(c.token.id, c.rule.isEndless)
 	return err
+}
+
+// RequireStorage follows Guard.RequireToken. It rejects a call with the error of check, unless it only reads or ends one of the token's own mounts.
+func RequireStorage(check func(context.Context) error, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if rule := getCall(request.Context()).rule; !rule.isConfinedByHandler || !slices.Equal(rule.rights, read) {
+			ctx, cancel := context.WithTimeout(request.Context(), storageCheckTimeout)
+			defer cancel()
+			if err := check(ctx); err != nil {
+				Reject(writer, request, err)
+				return
+			}
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 // GetGrant returns what the token of the call that ctx belongs to permits, or nil for a call that needs no token.

@@ -1,14 +1,12 @@
 package access
 
 import (
-	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
-	"encoding/base64"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
@@ -92,7 +90,6 @@ func newSigningKey(private any) (jose.JSONWebKey, error) {
 	default:
 		return key, fmt.Errorf("its type is %T, expected ECDSA, Ed25519 or RSA", private)
 	}
-	thumbprint, err := key.Thumbprint(crypto.SHA256)
-	key.KeyID = base64.RawURLEncoding.EncodeToString(thumbprint)
-	return key, err
+	key.KeyID = computeThumbprint(key)
+	return key, nil
 }

@@ -73,18 +73,25 @@ func (g *Guard) verifySignature(ctx context.Context, encoded string) (payload []
 		return nil, err
 	}
 	header := signed.Signatures[0].Header
-	keys := g.keys.findKeys(header.KeyID)
-	if len(keys) == 0 {
-		g.keys.refresh(context.WithoutCancel(ctx)) // Other requests wait for the same refresh.
-		keys = g.keys.findKeys(header.KeyID)
+	verify := func() ([]byte, bool) {
+		for _, key := range g.keys.findKeys(header.KeyID) {
+			if key.Algorithm != "" && key.Algorithm != header.Algorithm {
+				continue
+			}
+			if payload, err := signed.Verify(key); err == nil {
+				return payload, true
+			}
+		}
+		return nil, false
 	}
-	for _, key := range keys {
-		if key.Algorithm != "" && key.Algorithm != header.Algorithm {
-			continue
-		}
-		if payload, err := signed.Verify(key); err == nil {
-			return payload, nil
-		}
+	payload, isValid := verify()
+	hasKeyID := func(key jose.JSONWebKey) bool { return key.KeyID == header.KeyID }
+	if !isValid && !slices.ContainsFunc(*g.keys.keys.Load(), hasKeyID) {
+		g.keys.refresh(context.WithoutCancel(ctx)) // Other requests wait for the same refresh.
+		payload, isValid = verify()
+	}
+	if isValid {
+		return payload, nil
 	}
 	return nil, fmt.Errorf("no key of the JWKS verifies its signature, whose kid is %.64q", header.KeyID)
 }

@@ -128,7 +128,7 @@ func (s *service) checkpointForDrain(ctx context.Context, m *mountEntry, ttl tim
 			return nil, err
 		}
 		defer m.release()
-		if m.IsRemoved() {
+		if m.IsRemoved() || m.record.GetReadOnly() {
 			return nil, nil
 		}
 		if err := m.commitState.WithdrawPending(ctx); err != nil {

@@ -292,7 +292,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			if isHung, _ := s.GetWriter(0).GetDiskMonitor().Hung.Get(); isHung {
 				return fmt.Errorf("the disk of %q has completed no write for %v", s.dataDirectory, diskmonitor.HangTimeout)
 			}
-			return s.CheckIdentity()
+			return cmp.Or(s.CheckIdentity(), firstCell.CheckAccess())
 		})
 	})
 	stored, recovered := s.mounts.List(), make(chan struct{})

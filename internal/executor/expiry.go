@@ -261,7 +261,7 @@ func (s *service) expireMount(ctx context.Context, m *mountEntry) error {
 		}
 		return m.checkSaved(ctx, capture)
 	}
-	if m.record.GetDiscardsOnExpiry() {
+	if m.record.GetDiscardsOnExpiry() || m.record.GetReadOnly() { // What a read-only mount has resumed is not its own work.
 		check = nil
 	}
 	unmount := func() error {

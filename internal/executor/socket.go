@@ -25,6 +25,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/platform/socketpath"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -110,7 +111,12 @@ func (s *service) serveSockets(ctx context.Context, listener, operatorListener n
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { guard.Run(ctx); return nil })
-	group.Go(func() error { return serve(ctx, listener, guard.RequireToken(s.handler)) })
+	checkVersion := func(ctx context.Context) error { // Version 3 applies no prefix, and records no subject.
+		return s.cells.GetFirst().Storage.RequireVersion(ctx, format.StateVersion4, "a call with a token")
+	}
+	group.Go(func() error {
+		return serve(ctx, listener, guard.RequireToken(access.RequireStorage(checkVersion, s.handler)))
+	})
 	group.Go(func() error { return serve(ctx, operatorListener, s.handler) })
 	return group.Wait()
 }

@@ -8,12 +8,15 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/cellclient"
+	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/format"
@@ -104,9 +107,34 @@ func (s *service) AddCell(ctx context.Context, membership *pb.Membership) (*pb.A
 	if err := checkAdministrator(ctx); err != nil {
 		return nil, err
 	} else if s.cells == nil {
-		return nil, apierror.New(apierror.InvalidArgument, "only cell 0 lists the cells, and %q is in another", s.self.Name)
+		return &pb.AddCellResponse{}, s.storeFirstCell(membership)
 	}
 	return &pb.AddCellResponse{}, s.cells.Provision(membership)
+}
+
+// storeFirstCell keeps the addresses of cell 0 for the operator's commands, in a node of another cell.
+func (s *service) storeFirstCell(membership *pb.Membership) error {
+	clusterID := membership.GetClusterId()
+	if format.GetCell(clusterID) != 0 || format.GetDeploymentID(clusterID) != s.self.ClusterID || len(membership.GetMembers()) == 0 {
+		return apierror.New(apierror.InvalidArgument, "only cell 0 lists the cells, and %q is in another", s.self.Name)
+	}
+	if stored, _ := identity.ReadMembership(identity.GetCellDirectory(s.self.Directory, 0)); proto.Equal(stored, membership) { // An unreadable one is replaced.
+		return nil
+	}
+	return identity.WriteCell(s.self.Directory, membership)
+}
+
+// announceFirstCell sends the membership of cell 0 to each node of cell. The next call makes up for a failure.
+func (s *service) announceFirstCell(ctx context.Context, cell *cellclient.Cell) {
+	ctx, cancel := context.WithTimeout(ctx, memberProbeTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, member := range cell.Storage.GetMembership().GetMembers() {
+		calls.Go(func() {
+			_, _ = pbconnect.NewStorageServiceClient(s.httpClient, "https://"+member.GetAddress()).AddCell(ctx, s.replica.GetMembership())
+		})
+	}
+	calls.Wait()
 }
 
 // runCells follows the other cells until ctx ends, in a node of cell 0. While that leads, it also keeps them consistent with the map.
@@ -229,7 +257,7 @@ func setMapEpoch(ctx context.Context, cell *cellclient.Cell, epoch []byte) error
 	return err
 }
 
-// updateCell lets a cell that has recovered from a loss accept assignments again, and shares revocations with it.
+// updateCell lets a cell that has recovered from a loss accept assignments again, and shares revocations and the addresses of cell 0 with it.
 func (s *service) updateCell(ctx context.Context, cell *cellclient.Cell) error {
 	epoch, err := s.replica.client.QueryClusterEpoch(ctx)
 	if err == nil {
@@ -238,7 +266,7 @@ func (s *service) updateCell(ctx context.Context, cell *cellclient.Cell) error {
 	if err == nil {
 		err = s.shareRevocations(ctx, cell)
 	}
-	if err != nil {
+	if s.announceFirstCell(ctx, cell); err != nil {
 		return fmt.Errorf("cell %d: %w", cell.Index, err)
 	}
 	return nil

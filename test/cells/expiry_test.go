@@ -32,3 +32,22 @@ func TestPendingExpiriesOfOneCellDelayNoOther(t *testing.T) {
 		return os.IsNotExist(err)
 	})
 }
+
+func TestReadOnlyMountMakesNoCheckpoint(t *testing.T) {
+	f, ctx := startCells(t, testcluster.Config{CellCount: 1, ExecutorCount: 1}), t.Context()
+	f.Create("zero/ws", "")
+	directory := f.mountChanged(f.Executors[0], "zero/ws", "work")
+	checkpoint, err := f.api.Checkpoint(ctx, directory, client.CheckpointOptions{})
+	require.NoError(t, err)
+	f.runJSON(0, nil, "unmount", directory, "--discard")
+	mount := f.Mount(f.Executors[0], "zero/ws", client.MountOptions{ReadOnly: true, Checkpoint: checkpoint.ID})
+	f.runJSON(0, nil, "drain", "--checkpoint")
+	f.runJSON(0, nil, "renew", mount.Path, "--ttl", "1s")
+	testcluster.WaitUntil(t, "the mount has expired", func() bool {
+		mounts, err := f.api.ListMounts(ctx)
+		return err == nil && len(mounts) == 0
+	})
+	checkpoints, err := f.api.ListCheckpoints(ctx, "zero/ws")
+	require.NoError(t, err)
+	require.Len(t, checkpoints, 1)
+}

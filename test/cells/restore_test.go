@@ -188,3 +188,36 @@ func TestRestoreRevokesTheIdentitiesThatTheOperatorHasDeleted(t *testing.T) {
 		return client.GetCode(err) == client.ErrPermissionDenied
 	})
 }
+
+func TestBackupOfAnAbandonedHistoryIsRefused(t *testing.T) {
+	f := startCells(t, testcluster.Config{CellCount: 2, ExecutorCount: 1})
+	olderLocation, olderName := f.createBackup()
+	f.runJSON(0, nil, "namespace", "create", "acme", "--cell", "0")
+	newerLocation, newerName := f.createBackup()
+	f.stopCell(0)
+	f.FoundCell(0, olderLocation, olderName)
+	f.moveToCellZero(f.Executors[0])
+	f.runJSON(0, nil, "namespace", "create", "acme", "--cell", "1")
+	f.stopCell(0)
+	_, err := f.Dev.FoundCell(t.Context(), 0, newerLocation, newerName)
+	require.ErrorContains(t, err, `namespace "acme" in cell 0, and it is now in cell 1`)
+}
+
+func TestOtherCellLearnsTheAddressesOfARestoredCellZero(t *testing.T) {
+	f := startCells(t, testcluster.Config{CellCount: 2, ExecutorCount: 1})
+	location, name := f.createBackup()
+	directory := f.ListCell(1)[0].IdentityDirectory
+	previous, err := identity.ReadMembership(identity.GetCellDirectory(directory, 0))
+	require.NoError(t, err)
+	f.stopCell(0)
+	f.stopCell(1)
+	restored := f.FoundCell(0, location, name)[0]
+	require.NoError(t, identity.WriteCell(directory, previous)) // Only a development cluster updates this file.
+	f.ListCell(1)[0].Start()
+	testcluster.WaitUntil(t, "cell 1 has the new address", func() bool {
+		membership, err := identity.ReadMembership(identity.GetCellDirectory(directory, 0))
+		require.NoError(t, err)
+		return membership.GetMembers()[0].GetAddress() == restored.Address
+	})
+	f.runJSON(0, nil, "backup", "create", f.NewDirectory(), "--identity-dir", directory)
+}

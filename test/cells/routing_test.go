@@ -187,4 +187,5 @@ func TestRevocationCoversEveryCell(t *testing.T) {
 		_, err := f.Executors[1].Client.ReadLog(t.Context(), workspace, client.LogOptions{})
 		require.ErrorIs(t, err, client.ErrPermissionDenied)
 	}
+	testcluster.WaitUntil(t, "the revoked executor is not ready", func() bool { return f.Executors[1].CheckReady(t.Context()) != nil })
 }

@@ -50,7 +50,9 @@ func TestBackupOfAnAbandonedHistoryGivesANamespaceTwoCells(t *testing.T) {
 	newerName := createBackup()
 	restoreFirstCell(olderName)
 	createWorkspace(1)
+	f.ListCell(1)[0].Stop() // The bootstrap would otherwise compare the namespaces.
 	restoreFirstCell(newerName)
+	f.StartAll()
 
 	workspaces, err := f.client.ListWorkspaces(t.Context())
 	require.NoError(t, err)

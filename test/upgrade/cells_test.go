@@ -37,6 +37,8 @@ func (f *fixture) addCell(commit string, upgradeLast func()) {
 func (f *fixture) checkSingleCellRelease(executor *node) {
 	f.runRelease(executor, 75, "log", "added/fork", "--timeout=1s")
 	f.runRelease(executor, 75, "fork", "base", "added/second")
+	mount := f.Mount(f.Executors[0], "added/fork", client.MountOptions{})
+	f.runRelease(executor, 75, "checkpoint", "--delete", f.createCheckpoint(f.Executors[0], mount.Path))
 	_, err := executor.Client.ListWorkspaces(f.t.Context())
 	require.ErrorContains(f.t, err, "upgrade it")
 	for cell := range 2 {

@@ -66,3 +66,27 @@ func TestOptionsAreHonoredOrRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestTokensWaitForVersion4(t *testing.T) {
+	t.Parallel()
+	config := testcluster.Config{Binary: testcluster.BuildCommit(t, releaseCommit), StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Copy}
+	f := &fixture{Cluster: testcluster.Start(t, config), t: t}
+	f.Create("other/plan", "")
+	keyPath, keySetPath, executor := f.NewPath(), f.NewPath(), f.Executors[0]
+	binary := testcluster.GetBinary(t)
+	testcluster.RunTool(t, binary, "token", "create-key", "--signing-key-file", keyPath, "--jwks-file", keySetPath)
+	token := testcluster.RunTool(t, binary, "token", "issue", "--signing-key-file", keyPath, "--subject=a", "--prefix=acme/", "--allow=read", "--ttl=1h")
+	executor.SetFlag("--jwks-file", keySetPath)
+	f.Upgrade(executor)
+	ctx := client.WithToken(t.Context(), token)
+	_, err := executor.Client.ListUsage(ctx, "")
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	_, err = executor.Client.ListMounts(ctx)
+	require.NoError(t, err)
+	f.Upgrade(f.Storage[0])
+	testcluster.WaitUntil(t, "the token's listing is confined", func() bool {
+		usages, err := executor.Client.ListUsage(ctx, "")
+		require.Empty(t, usages)
+		return err == nil
+	})
+}

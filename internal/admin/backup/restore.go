@@ -33,6 +33,10 @@ func Restore(ctx context.Context, store objectstore.Store, dataDirectory, identi
 	if actual, expected := format.GetCell(record.GetClusterId()), format.GetCell(membership.GetClusterId()); actual != expected {
 		return apierror.New(apierror.InvalidArgument, "backup %q is of cell %d, expected cell %d", record.GetName(), actual, expected)
 	}
+	namespaces, err := readLiveNamespaces(ctx, identityDirectory)
+	if err != nil {
+		return err
+	}
 	logIndex := computeFirstLogIndex(record.GetLogIndex(), membership.GetClusterId())
 	return consensus.BootstrapFromState(dataDirectory, identityDirectory, nodeID, membership, logIndex, func(write func(key, value []byte) error) error {
 		seeder, err := packstore.OpenSeeder(filepath.Join(dataDirectory, packstore.DirectoryName), nodeID, membership)
@@ -68,7 +72,7 @@ func Restore(ctx context.Context, store objectstore.Store, dataDirectory, identi
 		var stateIndex uint64
 		loadErr := visitRows(ctx, store, record, func(row *pb.StateRow) error {
 			_, rowIndex, err := state.InspectRow(row.GetKey(), row.GetValue())
-			if err != nil {
+			if err := cmp.Or(err, namespaces.checkEntry(state.ParseNamespaceRow(row.GetKey(), row.GetValue()))); err != nil {
 				return err
 			}
 			stateIndex = max(stateIndex, rowIndex)

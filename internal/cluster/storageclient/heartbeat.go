@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
@@ -32,6 +33,8 @@ type heartbeat struct {
 	// instanceTime and purgeCounterTime are those of the last heartbeats that confirmed them.
 	instanceTime, purgeCounterTime time.Time
 	instanceChanges, purgeChanges  chan struct{}
+	// denial is the permission_denied of a heartbeat, until another succeeds.
+	denial error
 }
 
 func newHeartbeat() heartbeat {
@@ -80,8 +83,17 @@ func (c *Client) sendHeartbeat(ctx context.Context) error {
 	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.heartbeat.recordResponse(request, status)
+	if c.heartbeat.recordResponse(request, status); err == nil || apierror.HasCode(err, apierror.PermissionDenied) {
+		c.heartbeat.denial = err
+	}
 	return err
+}
+
+// CheckAccess fails while storage denies this client's heartbeats, as after a revocation.
+func (c *Client) CheckAccess() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.heartbeat.denial
 }
 
 // recordResponse takes a nil status for a failure.

@@ -96,6 +96,10 @@ func newMissingCheckpointError(checkpointID []byte) error {
 }
 
 func (t *transaction) deleteCheckpoint(deletion *pb.DeleteCheckpoint) (*pb.Result, error) {
+	if t.isRemote(deletion.CheckpointId) && t.isActive(format.StateVersion5) {
+		return nil, apierror.New(apierror.Unavailable, "checkpoint %.16x is of another cell, which an executor of release 53cc2b5 needs an upgrade to use",
+			deletion.CheckpointId)
+	}
 	holder, err := t.findCheckpoint(deletion.CheckpointId)
 	if err != nil {
 		return nil, err

@@ -50,6 +50,14 @@ func CountCells(key, value []byte) (cellCount int, err error) {
 	return cellCount, nil
 }
 
+// ParseNamespaceRow returns nil unless a row of VisitRows assigns a namespace.
+func ParseNamespaceRow(key, value []byte) *pb.Namespace {
+	if name, isEntry := bytes.CutPrefix(key, makeKey(tableNamespace)); isEntry && len(value) > 0 {
+		return &pb.Namespace{Name: string(name), Cell: uint32(value[0])}
+	}
+	return nil
+}
+
 // ListRowChunks returns the chunks of the file version in a row of VisitRows. Other rows have none.
 func ListRowChunks(key, value []byte) (hashes []chunk.Hash, err error) {
 	defer catchFailure(&err)
