@@ -70,18 +70,13 @@ func TestDatabaseOfAPackageIsSkippedWithItsPackage(t *testing.T) {
 	})
 }
 
-func TestProfileSavesNoRecordOfAnIncrementalBuild(t *testing.T) {
+func TestRecordOfAnIncrementalBuildStaysWithItsOutputs(t *testing.T) {
 	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		w := newIgnoringWorkspace(t, cluster, "lib/ '*.tsbuildinfo'", "")
-		const build = "mkdir -p lib; git branch --show-current | tee lib/index.js > tsconfig.tsbuildinfo"
-		w.change(build)
-		w.change("git switch -qc job; " + build)
-		require.Equal(t, "lib/index.js", w.inspectHead("git ls-files --others"), "a record of the first build would describe outputs that are gone")
 		for directory, expected := range map[string]string{"lib": "job job", "dist": "main main"} {
 			build := `mkdir -p $d; b=$(git branch --show-current); echo $b > $d/a.js; echo "$b" '{"outDir":"./'$d'"}' > a.tsbuildinfo`
 			w := newIgnoringWorkspace(t, cluster, "lib/ dist/ '*.tsbuildinfo'", "d="+directory+"; "+build)
 			w.change("git switch -qc job; d=" + directory + "; " + build)
-			require.Equal(t, expected, w.inspectHead("cut -d ' ' -f 1 a.tsbuildinfo */a.js"), "an imported record stays with its outputs")
+			require.Equal(t, expected, w.inspectHead("cut -d ' ' -f 1 a.tsbuildinfo */a.js"))
 		}
 	})
 }

@@ -20,9 +20,8 @@ var agentOutputFiles = []string{
 	"Cargo.lock", "package-lock.json", "pnpm-lock.yaml", "yarn.lock", "uv.lock", "poetry.lock", "coverage.xml", ".eslintcache", "*.tsbuildinfo",
 }
 
-// agentExcludedFiles would make any two jobs conflict. Those of coverage.py and mypy are databases, and so never regenerable.
-// Neither is the record of tsc, if its outputs are not.
-var agentExcludedFiles = []string{".coverage", "**/.mypy_cache/**/*.db", "*.tsbuildinfo"}
+// agentOutputDatabases are SQLite files of coverage.py and mypy. A database is an atomic group and so never regenerable: any two jobs would conflict.
+var agentOutputDatabases = []string{".coverage", "**/.mypy_cache/**/*.db"}
 
 // notesDirectory is anchored, because a package of sources can have that name.
 const notesDirectory = "/memory/"
@@ -41,7 +40,7 @@ func ExpandProfile(name string) (*pb.PathRules, error) {
 		{Glob: "*.md", Mode: string(MergeUnion)}, {Glob: "*.jsonl", Mode: string(MergeUnion)}, {Glob: "*.json", Mode: string(MergeJSON)},
 		{Glob: "**/{" + strings.Join(agentOutputDirectories, ",") + "}/**/*.{md,jsonl,json}", Mode: string(MergeNone)},
 	}}
-	rules.Exclude = slices.Clone(agentExcludedFiles)
+	rules.Exclude = slices.Clone(agentOutputDatabases)
 	for _, directory := range agentOutputDirectories {
 		rules.RegenerableIfIgnored = append(rules.RegenerableIfIgnored, directory+"/")
 	}
