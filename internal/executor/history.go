@@ -66,7 +66,7 @@ func (s *service) restorePin(ctx context.Context, i *instance) error {
 }
 
 // checkOutcome precedes each commit of an acquired mount, so that none reports a result that storage has lost.
-// outcomeErr is what the commit reports in place of a fork that is gone.
+// outcomeErr is what a commit to the workspace reports once, in place of a fork that is gone.
 func (s *service) checkOutcome(ctx context.Context, m *mountEntry, request *pb.CommitRequest) (outcomeErr, _ error) {
 	protocol := m.commitState.GetProtocolState()
 	if protocol.Outcome() == nil || m.commitState.HasPending() {
@@ -80,7 +80,9 @@ func (s *service) checkOutcome(ctx context.Context, m *mountEntry, request *pb.C
 	hasOtherKey := request.GetToFork() == "" && request.GetRequestKey() != "" && request.GetRequestKey() != protocol.Outcome().GetRequestKey()
 	if err == nil && fork != "" && mayBeLost && !hasOtherKey {
 		if err = m.commitState.CheckForkOutcome(ctx); apierror.HasCode(err, apierror.NotFound) {
-			if isDropped = request.GetToFork() != "" && request.GetToFork() != fork; !isDropped {
+			if request.GetToFork() == fork { // The outcome stays, so that no repeat creates the fork again.
+				return nil, err
+			} else if isDropped = request.GetToFork() != ""; !isDropped {
 				return err, nil
 			}
 		}

@@ -87,7 +87,8 @@ func (l *CommitState) checkForkOutcomeIn(ctx context.Context, target *Writer) er
 	fork, err := Read(ctx, target, pbconnect.StorageServiceClient.GetWorkspace, &pb.GetWorkspaceRequest{Workspace: name})
 	if apierror.HasCode(err, apierror.NotFound) || err == nil && (fork.GetDeleted() || !bytes.Equal(fork.GetId(), forkID)) {
 		return apierror.New(apierror.NotFound, "the last commit of %q created the fork %q, which was deleted or lost since. "+
-			"The mount keeps its files: save them with `snapws commit --to-fork`, or commit again to save them in its own workspace", l.record.GetDirectory(), name)
+			"The mount keeps its files: save them with `snapws commit --to-fork` and another name, or commit them to its own workspace",
+			l.record.GetDirectory(), name)
 	}
 	return err
 }
