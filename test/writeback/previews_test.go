@@ -109,3 +109,12 @@ func TestCheckMergesGitDirectoriesAsACommitDoes(t *testing.T) {
 	_, err = contending.client.Check(t.Context(), contending.Path)
 	require.Equal(t, listConflictPaths(contending.failCommit(plain, client.ErrConflict)), listConflictPaths(requireCode(t, err, client.ErrConflict)))
 }
+
+func TestCheckHasThePreconditionsOfMoves(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t, testcluster.GetShared(t, testcluster.Copy), "mkdir dist; echo 1 | tee a dist/a")
+	w.setRules(client.PathRules{Regenerable: []string{"dist/"}})
+	r := w.mount(0, "mv a dist/a")
+	w.change("echo upstream > dist/a")
+	r.requireStale("dist/a")
+}

@@ -20,7 +20,7 @@ const reasonChangedHere = "the mount has changed it too"
 // Check returns a head in which no other commit has changed paths, a tracked read or a change of capture. Otherwise it returns their conflict.
 func (l *CommitState) Check(ctx context.Context, capture *snapshot.Capture, paths [][]byte) (*pb.GenerationResponse, error) {
 	c := &commit{CommitState: l, capture: capture}
-	changes, _, private, changesErr := l.findUnsavedChanges(ctx, capture)
+	changes, skipped, private, changesErr := l.findUnsavedChanges(ctx, capture)
 	l.RecordLinks(capture)
 	named, namedErr := changeset.ResolveRequiredPaths(l.savedTree, capture.Tree, paths)
 	sidecars, sidecarsErr := c.listSidecarScopes(ctx, named)
@@ -37,8 +37,10 @@ func (l *CommitState) Check(ctx context.Context, capture *snapshot.Capture, path
 		return nil, err
 	}
 	optional := l.findOptionalChanges(capture, changes, moves)
+	c.changes, c.skipped, c.private, c.moves, c.optional = changes, skipped, private, moves, optional
+	moveScopes := c.listMoveScopes()
 	c.changes = slices.DeleteFunc(changes, func(listed changeset.ListedChange) bool { return optional.IsDisplaceable(listed.GetPath()) })
-	c.gitGroups, c.optional, c.private = c.findGitGroups(), optional, private
+	c.gitGroups = c.findGitGroups()
 	reasons, isNamed := l.findStaleReads(tracked, head), changeset.NewScopeSet(slices.Concat(named, sidecars))
 	c.addUpstreamConflicts(reasons, head)
 	if err := c.addHistoryConflicts(ctx, reasons, head); err != nil {
@@ -50,10 +52,21 @@ func (l *CommitState) Check(ctx context.Context, capture *snapshot.Capture, path
 	for _, upstream := range l.listUpstreamChanges(head) {
 		if isNamed.Covers(upstream) {
 			reasons[upstream.Path] = reasonRequired
+		} else if moveScopes.Covers(upstream) {
+			reasons[upstream.Path] = cmp.Or(reasons[upstream.Path], c.scopes[changeset.Scope{}], reasonUnchangedTarget)
 		}
 	}
 	advice := fmt.Sprintf("The mount at %q is unchanged. `snapws rebase` moves it to the newest generation.", l.record.GetDirectory())
 	return &pb.GenerationResponse{Generation: head.generation}, l.newStaleError(ctx, reasons, head, advice)
+}
+
+// listMoveScopes returns what the preconditions of c.moves cover, and sets c.scopes to their reasons.
+func (c *commit) listMoveScopes() changeset.ScopeSet {
+	c.unchangedTargets, _ = c.checkMoveTargets() // Such a rejection does not depend on other commits.
+	c.scopes = map[changeset.Scope]string{}
+	c.addTargetScopes()
+	c.addMovePrecondition()
+	return changeset.NewScopeSet(slices.Collect(maps.Keys(c.scopes)))
 }
 
 // addUpstreamConflicts adds the differences of head that refuse c.changes: at a changed path, in its atomic group, below it or above it.

@@ -63,10 +63,7 @@ func (c *commit) checkMoves(ctx context.Context) (err error) {
 	if c.moves, err = findMoves(ctx, c.CommitState, c.capture, c.outputs); err != nil || len(c.moves) == 0 {
 		return err
 	}
-	c.unchangedTargets, err = changeset.CheckMoveTargets(changeset.TargetInput{
-		Moves: c.moves, Outputs: c.outputs, Changes: c.changes, ExcludedPaths: c.listExcludedPaths(), Private: c.private,
-		Selection: c.capture.Selection, Overrides: changeset.NewOverrides(c.request),
-	})
+	c.unchangedTargets, err = c.checkMoveTargets()
 	if isRefusal(err) {
 		return explainedError{apierror.From(err)}
 	} else if err != nil || !c.isPartial() {
@@ -76,6 +73,14 @@ func (c *commit) checkMoves(ctx context.Context) (err error) {
 		return err
 	}
 	return storeMoves(c.CommitState, c.moves) // The commit may save one half of a move.
+}
+
+// checkMoveTargets returns the targets of c.moves that the commit does not write, and that must be unchanged.
+func (c *commit) checkMoveTargets() ([]string, error) {
+	return changeset.CheckMoveTargets(changeset.TargetInput{
+		Moves: c.moves, Outputs: c.outputs, Changes: c.changes, ExcludedPaths: c.listExcludedPaths(), Private: c.private,
+		Selection: c.capture.Selection, Overrides: changeset.NewOverrides(c.request),
+	})
 }
 
 // listExcludedPaths returns the new paths that the commit leaves out, in path order.
