@@ -58,32 +58,17 @@ func commitConcurrently(w *workspace, options client.CommitOptions, edit func(in
 	return results
 }
 
-// requireConsecutive returns the attempts of each result.
-func requireConsecutive(t *testing.T, results []client.CommitResult) (attemptCounts []int) {
+func requireConsecutive(t *testing.T, results []client.CommitResult, maxAttempts int) {
 	slices.SortFunc(results, func(a, b client.CommitResult) int { return int(a.Generation) - int(b.Generation) })
 	for index, result := range results {
 		require.EqualValues(t, index+2, result.Generation)
-		attemptCounts = append(attemptCounts, result.Attempts)
+		require.LessOrEqual(t, result.Attempts, maxAttempts)
 	}
-	return attemptCounts
 }
 
-// startSingleLeaderCluster returns a cluster in which only a timeout ends a reservation early, because its leader cannot change.
+// startSingleLeaderCluster returns a cluster without elections, each of which may cost a merge one more attempt.
 func startSingleLeaderCluster(t *testing.T) *testcluster.Cluster {
 	return testcluster.Start(t, testcluster.Config{StorageCount: 1})
-}
-
-// requireTwoAttemptsEach allows one further attempt for each reservation that timed out, as it does if its executor stalls.
-// Nodes that are goroutines stall together, which ends no reservation.
-func requireTwoAttemptsEach(t *testing.T, cluster *testcluster.Cluster, attemptCounts ...int) {
-	extraCount, timeoutCount := 0, 0
-	for _, count := range attemptCounts {
-		extraCount += max(0, count-2)
-	}
-	if testcluster.IsIntegration {
-		timeoutCount = int(cluster.Storage[0].ReadMetric("snapws_reservation_timeouts_total"))
-	}
-	require.LessOrEqual(t, extraCount, timeoutCount, "attempt counts: %v", attemptCounts)
 }
 
 func TestDisjointWritersNeedOneAttempt(t *testing.T) {
@@ -94,7 +79,7 @@ func TestDisjointWritersNeedOneAttempt(t *testing.T) {
 		}
 		return os.WriteFile(filepath.Join(directory, "notes", strconv.Itoa(index)), []byte("note"), 0o644)
 	})
-	require.LessOrEqual(t, slices.Max(requireConsecutive(t, results)), 1)
+	requireConsecutive(t, results, 1)
 	require.Len(t, w.readHead(), *writerCount)
 }
 
@@ -110,18 +95,20 @@ func TestAppendingWritersNeedTwoAttempts(t *testing.T) {
 		records[result.Generation-2] = formatRecord(index)
 	}
 	require.Equal(t, "header\n"+strings.Join(records, ""), w.readHead()["memory"])
-	requireTwoAttemptsEach(t, w.cluster, requireConsecutive(t, results)...)
+	requireConsecutive(t, results, 2)
 }
 
 func TestRerunsOfACounterAreSerialized(t *testing.T) {
 	testcluster.RequireIntegration(t)
 	t.Parallel()
-	cluster := startSingleLeaderCluster(t)
+	cluster := testcluster.Start(t, testcluster.Config{})
 	w := newWorkspace(t, cluster, "echo 0 > counter")
 	options, executionCounts := client.RunOptions{ScratchDirectory: cluster.NewDirectory(), Retries: *writerCount}, make([]int, *writerCount)
 	// The first rerun outlasts the timeout of its reservation, and needs renewals. They show that a timeout has another cause.
-	renewals := cluster.Storage[0].DelayAt("storage.reservation-renewed", 0)
-	var rerunCount atomic.Int64
+	var rerunCount, renewalCount atomic.Int64
+	for _, storage := range cluster.Storage {
+		storage.HandleAt("storage.reservation-renewed", func(context.Context, string) error { renewalCount.Add(1); return nil })
+	}
 	var group errgroup.Group
 	for index := range *writerCount {
 		group.Go(func() error {
@@ -133,7 +120,7 @@ func TestRerunsOfACounterAreSerialized(t *testing.T) {
 				}
 				if executionCounts[index]++; executionCounts[index] == 2 && rerunCount.Add(1) == 1 {
 					time.Sleep(reservation.Timeout * 3 / 2)
-					for deadline := time.Now().Add(testcluster.WaitTimeout); renewals.GetHitCount() < 5; time.Sleep(10 * time.Millisecond) {
+					for deadline := time.Now().Add(testcluster.WaitTimeout); renewalCount.Load() < 5; time.Sleep(10 * time.Millisecond) {
 						if time.Now().After(deadline) {
 							return errors.New("the reservation is not renewed")
 						}
@@ -151,7 +138,15 @@ func TestRerunsOfACounterAreSerialized(t *testing.T) {
 	require.NoError(t, group.Wait())
 	require.Positive(t, rerunCount.Load())
 	require.Equal(t, fmt.Sprintln(*writerCount), w.readHead()["counter"])
-	requireTwoAttemptsEach(t, cluster, executionCounts...)
+	// Only a reservation that timed out, because its executor stalled, allows a third execution.
+	extraCount, timeoutCount := 0, 0
+	for _, count := range executionCounts {
+		extraCount += max(0, count-2)
+	}
+	for _, storage := range cluster.Storage {
+		timeoutCount += int(storage.ReadMetric("snapws_reservation_timeouts_total"))
+	}
+	require.LessOrEqual(t, extraCount, timeoutCount, "execution counts: %v", executionCounts)
 }
 
 func TestPausedHolderDoesNotBlockOthers(t *testing.T) {
@@ -201,7 +196,7 @@ func TestStagedCommitAndRestoreSucceedUnderContention(t *testing.T) {
 	defer cancel()
 	result, err := r.client.Commit(ctx, r.Path, union)
 	require.NoError(t, err)
-	requireTwoAttemptsEach(t, w.cluster, result.Attempts)
+	require.LessOrEqual(t, result.Attempts, 2)
 
 	restored, err := r.client.Restore(ctx, w.name, 1, client.RestoreOptions{})
 	require.NoError(t, err)

@@ -2,7 +2,6 @@ package writeback
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -203,7 +202,7 @@ func TestConcurrentGitBranches(t *testing.T) {
 		}
 		return newShell(directory, script).Run()
 	})
-	require.LessOrEqual(t, slices.Max(requireConsecutive(t, results)), len(results))
+	requireConsecutive(t, results, len(results))
 	expected, attemptCount := []string{"main=first"}, 0
 	for index, result := range results {
 		expected = append(expected, fmt.Sprintf("run-%d=%d", index, index))

@@ -144,7 +144,7 @@ func TestConcurrentRunsOfToolsAllCommit(t *testing.T) {
 	results := commitConcurrently(w, text, func(index int, directory string) error {
 		return newShell(directory, fmt.Sprintf("git status; python3 -c 'import module'; sqlite3 m.db 'SELECT * FROM t'; mkdir notes; echo 1 > notes/%d", index)).Run()
 	})
-	requireTwoAttemptsEach(t, w.cluster, requireConsecutive(t, results)...)
+	requireConsecutive(t, results, 2)
 	require.Equal(t, fmt.Sprintf("ok\n%d\n", *writerCount),
 		runShell(t, w.mount(0, "").Path, "git fsck --no-progress; sqlite3 m.db 'PRAGMA integrity_check'; ls notes | wc -l"))
 }
