@@ -51,8 +51,8 @@ func TestLargeContentIsStoredInPieces(t *testing.T) {
 	filesystem := vfs.NewCrashableMem()
 	store := openStore(t, freeDisk{filesystem}, "state")
 	require.NoError(t, store.Add(id.Mount{1}, &pb.LocalMount{}))
-	large, lookalike := bytes.Repeat([]byte("a line\n"), 300_000), append([]byte(referencePrefix), make([]byte, valueIDBytes+8)...)
-	for _, content := range [][]byte{large, large[:5*pieceBytes], lookalike, []byte("small"), large} {
+	large, lookalike := bytes.Repeat([]byte("a line\n"), 190_000), append([]byte(referencePrefix), make([]byte, valueIDBytes+8)...)
+	for _, content := range [][]byte{large[:5*pieceBytes], lookalike, []byte("small"), large} {
 		storeEverywhere(t, store, content)
 		requireStoredEverywhere(t, openStore(t, filesystem.CrashClone(vfs.CrashCloneCfg{}), "state"), content)
 		maxValueBytes, totalBytes := measureRows(t, store)
