@@ -27,7 +27,17 @@ The eraser is therefore a child in its own session. If both are killed, as with 
 
 ## Shrinking
 
-The pool now cuts off only its unassigned end, and replaces an oversized image that has no layer. That is the cost: one live block group near the end keeps the file large.
+The pool cuts off its unassigned end, which moves nothing. That alone was the first version. But Btrfs allocates from its oldest block groups, so on an executor that always has a mount,
+one group near the end stays in use, and one burst would keep the disk from the cache for good.
+
+| option | verdict |
+| --- | --- |
+| Give new mounts a new image | The old one keeps its peak size beside a long run, and a full disk has no room for the new one. Used only once an image has no layer. |
+| **Preallocate the excess for a ballast file, and punch its ranges out of the image's file** | Chosen. No layer can get those blocks, so every reachable block stays allocated. |
+
+The ballast is never released. Growth continues at the image's end, and an image whose ballast reaches 1 TiB takes no new layers.
+With 100 MiB of files left of a peak of 2,832 MiB, the file keeps 784 MiB. The first attempt kept 1,168 MiB, because it added a whole block group to the headroom.
+Before that, one large `fallocate` made Btrfs create new block groups and left 570 MB free in the old ones, so the ballast now has extents of 8 MiB.
 
 ## The quota on older kernels
 

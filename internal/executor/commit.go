@@ -60,8 +60,11 @@ func (s *service) executeCommit(ctx context.Context, m *mountEntry, request *pb.
 	}
 	options := snapshot.CaptureOptions{AllowOpenFiles: request.GetAllowOpenFiles()}
 	options.Included = changeset.NewOverrides(request)
+	options.AcceptsLostWrites = request.GetToFork() != "" && request.GetAcceptTornFiles()
 	capture := s.newCaptureFunc(m, options, request.GetPaths()...)
-	if request.GetToFork() != "" {
+	if options.AcceptsLostWrites {
+		return m.commitState.CommitToFork(ctx, request, capture)
+	} else if request.GetToFork() != "" {
 		return m.commitState.CommitToFork(ctx, request, flushIfPossible(capture))
 	}
 	if len(request.GetPaths()) > 0 && (m.record.GetTrackedReads() != nil || len(request.GetRequireUnchanged()) > 0) {
@@ -208,8 +211,6 @@ func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m
 		return nil, err
 	}
 	defer plan.Close()
-	exempt := capture.CountExemptFiles(m.view.Tree(), m.record.GetExemptFiles())
-	next.record.MovedBytes, next.record.ExemptFiles = snapshot.CountMovedBytes(next.view.Tree(), plan.Changes, exempt)
 	if err := s.store.Add(next.id, next.record); err != nil {
 		return nil, err
 	}
@@ -224,6 +225,9 @@ func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m
 	}
 	storeTimes, err := m.commitState.PlanRebaseTimes(ctx, plan, capture, next.commitState)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.storeExemptions(next, plan.Changes, capture.CountExemptFiles(m.view.Tree(), m.record.GetExemptFiles())); err != nil {
 		return nil, err
 	}
 	spec := s.newSpec(next)

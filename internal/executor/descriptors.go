@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/platform/descriptorlimit"
 )
 
 const (
@@ -22,17 +23,13 @@ const (
 
 // checkFreeDescriptors fails with EMFILE if only 1/reserveDivisor of the reserve is free.
 // The kernel assigns the lowest free number, so all below it are in use.
-func checkFreeDescriptors(reserveDivisor uint64) error {
-	var limit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
-		return os.NewSyscallError("getrlimit", err)
-	}
+func checkFreeDescriptors(reserveDivisor int) error {
 	lowestFree, err := unix.Open("/", unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return os.NewSyscallError("open", err)
 	}
 	unix.Close(lowestFree)
-	if uint64(lowestFree) >= limit.Cur-min(limit.Cur/mountReserveDivisor, maxReservedDescriptors)/reserveDivisor {
+	if limit := descriptorlimit.Get(); lowestFree >= limit-min(limit/mountReserveDivisor, maxReservedDescriptors)/reserveDivisor {
 		return os.NewSyscallError("keep a reserve", unix.EMFILE)
 	}
 	return nil

@@ -7,7 +7,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 // NoSizeLimit is the Config.MountSizeLimit with which only the mounts that ask for a limit have one.
@@ -47,4 +51,13 @@ func (l sizeLimits) resolve(requested int64) (int64, error) {
 		return 0, apierror.New(apierror.InvalidArgument, "this executor cannot enforce a size limit of %d bytes: size limits need the overlay backend", requested)
 	}
 	return cmp.Or(requested, l.defaultBytes), nil
+}
+
+// storeExemptions records what the changes with which a rebase starts i add to its size limit. They include the new times of incoming files.
+func (s *service) storeExemptions(i *instance, changes []manifest.Entry, exempt snapshot.ExemptFiles) error {
+	record := proto.CloneOf(i.record)
+	if record.MovedBytes, record.ExemptFiles = snapshot.CountMovedBytes(i.view.Tree(), changes, exempt); proto.Equal(record, i.record) {
+		return nil
+	}
+	return s.replaceRecord(i, record)
 }

@@ -39,7 +39,7 @@ var (
 	checkpointHints = parseSchema(`PathRules.git_checkout PathRules.git_shared PathRules.regenerable_if_ignored PathRules.labels
 		CommitState.copy_groups CommitState.last_generation_id RebasedBase.generation_id
 		CommitState.aborted_acknowledgement_id CommitState.is_request_unexecuted OpenRequest.only_acknowledgement_id CommitResponse.fork_id
-		CommitResponse.warnings
+		CommitResponse.warnings FileLayout.is_clone
 		CommitState.omits_outputs CommitOutcome.changes_digest`)
 )
 

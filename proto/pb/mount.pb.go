@@ -936,8 +936,10 @@ func (x *CheckpointDescription) GetTrackedReads() *TrackedReads {
 type FileLayout struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hard links of the file.
-	Paths         [][]byte `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
-	IsSparse      bool     `protobuf:"varint,2,opt,name=is_sparse,json=isSparse,proto3" json:"is_sparse,omitempty"`
+	Paths    [][]byte `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	IsSparse bool     `protobuf:"varint,2,opt,name=is_sparse,json=isSparse,proto3" json:"is_sparse,omitempty"`
+	// The file shares its blocks with another of equal content, as after cp.
+	IsClone       bool `protobuf:"varint,3,opt,name=is_clone,json=isClone,proto3" json:"is_clone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -982,6 +984,13 @@ func (x *FileLayout) GetPaths() [][]byte {
 func (x *FileLayout) GetIsSparse() bool {
 	if x != nil {
 		return x.IsSparse
+	}
+	return false
+}
+
+func (x *FileLayout) GetIsClone() bool {
+	if x != nil {
+		return x.IsClone
 	}
 	return false
 }
@@ -1806,11 +1815,12 @@ const file_mount_proto_rawDesc = "" +
 	"\rtracked_reads\x18\xb4\x01 \x01(\v2\x17.snapws.v1.TrackedReadsR\ftrackedReads\x1a>\n" +
 	"\x10ExemptFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x1f\x10 J\x04\b(\x10)\"?\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x1f\x10 J\x04\b(\x10)\"Z\n" +
 	"\n" +
 	"FileLayout\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x1b\n" +
-	"\tis_sparse\x18\x02 \x01(\bR\bisSparse\"F\n" +
+	"\tis_sparse\x18\x02 \x01(\bR\bisSparse\x12\x19\n" +
+	"\bis_clone\x18\x03 \x01(\bR\aisClone\"F\n" +
 	"\x11DirectoryLocation\x12\x1d\n" +
 	"\n" +
 	"saved_path\x18\x01 \x01(\fR\tsavedPath\x12\x12\n" +

@@ -138,3 +138,21 @@ func TestWritebackErrorOfThePoolBelongsToTheMountsThatWereOpen(t *testing.T) {
 	_, err := executor.Client.Commit(t.Context(), earlier.Path, client.CommitOptions{})
 	require.ErrorIs(t, err, client.ErrBaseDamaged)
 }
+
+func TestSyncedWorkIsSavedToAForkAfterAnotherMountsFailedWrite(t *testing.T) {
+	cluster, executor, d := startOnSmallDisk(t, testcluster.Overlay)
+	idle, failing := cluster.Mount(executor, "ws", client.MountOptions{}), cluster.Mount(executor, "ws", client.MountOptions{})
+	require.NoError(t, os.WriteFile(idle.Path+"/note", fillBlock, 0o644))
+	loseOverwrite(t, executor, d, failing.Path+"/lost")
+	executor.Stop()
+	executor.Restart()
+	for _, options := range []client.CommitOptions{{ToFork: "rescued"}, {AcceptTornFiles: true}} {
+		_, err := executor.Client.Commit(t.Context(), idle.Path, options)
+		require.ErrorIs(t, err, client.ErrBaseDamaged)
+	}
+	_, err := executor.Client.Commit(t.Context(), idle.Path, client.CommitOptions{ToFork: "rescued", AcceptTornFiles: true})
+	require.NoError(t, err)
+	requireFilled(t, cluster.Mount(executor, "rescued", client.MountOptions{}).Path+"/note", int64(len(fillBlock)))
+	_, err = executor.Client.Commit(t.Context(), idle.Path, client.CommitOptions{})
+	require.ErrorIs(t, err, client.ErrBaseDamaged)
+}

@@ -1,13 +1,16 @@
 package fault
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -15,25 +18,99 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestPurgeKeepsALargePoolAllocatedOnXFS(t *testing.T) {
-	f := newDiskFixture(t, unlimitedOverlay, "xfs")
-	ended, live := f.mountOnDisk("ended"), f.mountOnDisk("live")
-	f.runScript(ended, "head -c 20M /dev/zero >output; sync output")
-	require.NoError(t, f.executor.Client.Unmount(t.Context(), ended, client.UnmountOptions{Discard: true}))
-	images, err := filepath.Glob(f.executor.DataDirectory + "/mounts/overlay/pool/*")
-	require.NoError(t, err)
-	f.runScript(f.disk.mountPoint, fmt.Sprintf("fallocate --length=%d ballast", getFreeBytes(t, f.disk.mountPoint)-160<<20))
-	f.Create("unrelated", "")
-	testcluster.WaitUntil(t, "the purge has ended", func() bool {
-		result, err := f.executor.Client.DeleteAndPurge(t.Context(), "unrelated")
+func (f *diskFixture) purgeNewWorkspace(name string) {
+	f.Create(name, "")
+	testcluster.WaitUntil(f.t, "the purge has ended", func() bool {
+		result, err := f.executor.Client.DeleteAndPurge(f.t.Context(), name)
 		return err == nil && len(result.Remaining) == 0
 	})
-	var stat unix.Stat_t
-	require.NoError(t, unix.Stat(images[0], &stat))
-	require.Greater(t, stat.Size, getFreeBytes(t, f.disk.mountPoint))
-	require.GreaterOrEqual(t, stat.Blocks*512, stat.Size)
-	f.runScript(live, "grep -q old kept/file")
+}
+
+// discardRun makes a run that leaves freed blocks in the pool.
+func (f *diskFixture) discardRun() {
+	path := f.mountOnDisk("ended")
+	f.runScript(path, "head -c 20M /dev/zero >output; sync output")
+	testcluster.WaitUntil(f.t, "the run is unmounted", func() bool {
+		return f.executor.Client.Unmount(f.t.Context(), path, client.UnmountOptions{Discard: true}) == nil
+	})
+}
+
+func TestRunsKeepTheirSyncedWritesThroughPurgesAndAPowerLoss(t *testing.T) {
+	const runCount, pageCount, pageBytes = 3, 64, 4096
+	for _, fileSystem := range []string{"ext4", "xfs"} {
+		t.Run(fileSystem, func(t *testing.T) {
+			f := newDiskFixture(t, testcluster.Overlay, fileSystem)
+			getPage := func(run, version int) []byte {
+				return bytes.Repeat(fmt.Appendf(nil, "%d%015d", run, version), pageBytes/16)
+			}
+			var paths [runCount]string
+			var syncedCounts [runCount]int
+			var isStopped atomic.Bool
+			var runs sync.WaitGroup
+			stopRuns := func() { isStopped.Store(true); runs.Wait() }
+			defer stopRuns()
+			for run := range paths {
+				paths[run] = f.mountOnDisk(fmt.Sprint("run", run)) + "/database"
+				file, err := os.Create(paths[run])
+				require.NoError(t, err)
+				require.NoError(t, unix.Fallocate(int(file.Fd()), 0, 0, pageCount*pageBytes))
+				runs.Go(func() {
+					defer file.Close()
+					for version := 0; version == 0 || !isStopped.Load(); version++ {
+						_, err := file.WriteAt(getPage(run, version), int64(version%pageCount*pageBytes))
+						if !assert.NoError(t, errors.Join(err, file.Sync())) {
+							return
+						}
+						syncedCounts[run]++
+					}
+				})
+			}
+			for index := range 3 {
+				f.discardRun()
+				f.purgeNewWorkspace(fmt.Sprint("unrelated", index))
+			}
+			stopRuns()
+			f.cutPower()
+			f.reboot()
+			for run, path := range paths {
+				content, err := os.ReadFile(path)
+				require.NoError(t, err)
+				for version := max(syncedCounts[run]-pageCount, 0); version < syncedCounts[run]; version++ {
+					require.True(t, bytes.HasPrefix(content[version%pageCount*pageBytes:], getPage(run, version)), "version %d of run %d", version, run)
+				}
+			}
+		})
+	}
+}
+
+func TestRunsWriteAfterTheExecutorIsKilledDuringAnErasure(t *testing.T) {
+	f := newDiskFixture(t, testcluster.Overlay, "ext4")
+	path := f.mountOnDisk("run")
+	f.discardRun()
+	point := f.executor.BlockAt("pool.frozen")
+	f.Create("unrelated", "")
+	_, err := f.Executors[1].Client.DeleteAndPurge(t.Context(), "unrelated")
+	require.NoError(t, err)
+	point.WaitForHits(1)
+	f.executor.Kill()
+	point.Disable()
+	f.runScript(path, "echo work >result; sync result")
+	f.executor.Restart()
+	_, err = f.commit(path)
+	require.NoError(t, err)
+}
+
+func TestPurgeKeepsALargePoolAllocatedOnXFS(t *testing.T) {
+	f := newDiskFixture(t, unlimitedOverlay, "xfs")
+	live := f.mountOnDisk("live")
+	f.discardRun()
+	f.executor.Stop() // It gives the pool all of the disk but the reserve.
+	f.runScript(live, "fallocate --length=560M large; sync large")
+	f.executor.Restart()
+	f.purgeNewWorkspace("unrelated")
 	f.mountOnDisk("next")
+	defer f.disk.fillUp()()
+	requireFilled(t, live+"/rest", fillFile(t, live+"/rest"))
 }
 
 func TestFullPoolRecoversItsMountsAfterAReboot(t *testing.T) {

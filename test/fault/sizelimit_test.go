@@ -320,3 +320,27 @@ func TestLostWriteThatTheExecutorSawOutlastsAReboot(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrBaseDamaged)
 	require.ErrorContains(t, err, "writes to the mount were lost")
 }
+
+func TestIncomingFilesDoNotCountAgainstTheSizeLimit(t *testing.T) {
+	cluster, executor, _ := startOnSmallDisk(t, testcluster.Overlay)
+	mount, upstream := cluster.Mount(executor, "ws", client.MountOptions{SizeLimit: 1 << 20}), cluster.Mount(executor, "ws", client.MountOptions{})
+	testcluster.RunTool(t, "sh", "-ec", `cd "$0"; seq 4000 | xargs touch`, upstream.Path)
+	requireCommit(t, executor, upstream)
+	require.NoError(t, os.WriteFile(mount.Path+"/first", []byte("1"), 0o644))
+	_, err := executor.Client.Rebase(t.Context(), mount.Path, client.RebaseOptions{})
+	require.NoError(t, err)
+	require.InDelta(t, 2<<20, fillFile(t, mount.Path+"/second"), 3<<19, "the allowance of 4 MB exceeds what their inodes take")
+}
+
+func TestClonesFitTheSizeLimitAfterARebaseAndAResume(t *testing.T) {
+	cluster, executor, _ := startOnSmallDisk(t, testcluster.Overlay)
+	mount := cluster.Mount(executor, "ws", client.MountOptions{SizeLimit: 4 << 20})
+	testcluster.RunTool(t, "sh", "-ec", `cd "$0"; head -c 1M /dev/urandom >model; for i in $(seq 12); do cp --reflink=always model $i; done`, mount.Path)
+	_, err := executor.Client.Rebase(t.Context(), mount.Path, client.RebaseOptions{})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(mount.Path+"/after", fillBlock, 0o644))
+	checkpoint, err := executor.Client.Checkpoint(t.Context(), mount.Path, client.CheckpointOptions{})
+	require.NoError(t, err)
+	resumed := cluster.Mount(executor, "ws", client.MountOptions{SizeLimit: 4 << 20, Checkpoint: checkpoint.ID})
+	testcluster.RunTool(t, "sh", "-ec", `cd "$0"; echo edit >>1; for i in $(seq 2 12); do cmp "$1/model" $i; done`, resumed.Path, mount.Path)
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/quillfern/snapws/internal/platform/descriptorlimit"
 	"github.com/quillfern/snapws/internal/platform/metrics"
 )
 
@@ -37,6 +38,8 @@ const (
 	activeMemoryLimit = 256 << 20
 	idleMemoryLimit   = 32 << 20
 	idleTimeout       = 15 * time.Second
+	// Their segments take at most 1/descriptorDivisor of RLIMIT_NOFILE.
+	descriptorDivisor = 16
 	// The estimated heap bytes of the parts of a loaded workspace.
 	bytesPerWorkspace = 64 << 10
 	bytesPerEntry     = 200
@@ -75,13 +78,13 @@ func (c *Cache) maintain(now time.Time) bool {
 	c.mutex.Lock()
 	idle := len(slots) == 0 || now.Sub(slots[0].usedTime) > idleTimeout
 	c.mutex.Unlock()
-	memoryBudget := int64(activeMemoryLimit)
+	budget := loadBudget{memoryBytes: activeMemoryLimit, descriptorCount: descriptorlimit.Get() / descriptorDivisor}
 	if idle {
-		memoryBudget = idleMemoryLimit
+		budget.memoryBytes = idleMemoryLimit
 	}
 	var err error
 	for _, s := range slots {
-		err = errors.Join(err, c.maintainSlot(s, now, &memoryBudget))
+		err = errors.Join(err, c.maintainSlot(s, now, &budget))
 	}
 	c.flushSummaries()
 	if size, stale := c.stateLog.getStatus(); stale || size > 2*c.rewrittenStateSize+minLogGarbage {
@@ -95,8 +98,14 @@ func (c *Cache) maintain(now time.Time) bool {
 	return idle
 }
 
-// maintainSlot maintains a loaded workspace, and unloads it if it is unused and exceeds memoryBudget.
-func (c *Cache) maintainSlot(s *slot, now time.Time, memoryBudget *int64) error {
+// A loadBudget is what the remaining workspaces may keep while they are loaded.
+type loadBudget struct {
+	memoryBytes     int64
+	descriptorCount int
+}
+
+// maintainSlot maintains a loaded workspace, and unloads it if it is unused and exceeds budget.
+func (c *Cache) maintainSlot(s *slot, now time.Time, budget *loadBudget) error {
 	if !s.loadMutex.TryLock() {
 		return nil
 	}
@@ -106,8 +115,8 @@ func (c *Cache) maintainSlot(s *slot, now time.Time, memoryBudget *int64) error 
 		return nil
 	}
 	err := w.maintain(now)
-	if memory := w.estimateMemory(); memory <= *memoryBudget {
-		*memoryBudget -= memory
+	if memory, segmentCount := w.estimateMemory(), len(w.listSegments()); memory <= budget.memoryBytes && segmentCount <= budget.descriptorCount {
+		budget.memoryBytes, budget.descriptorCount = budget.memoryBytes-memory, budget.descriptorCount-segmentCount
 	} else if _, unused := c.detachUnused(s); unused {
 		err = errors.Join(err, w.unload())
 	}

@@ -36,6 +36,10 @@ const (
 	dataLossName = "data-loss"
 )
 
+// LostWritesAdvice ends the error of a mount whose disk has lost a write.
+const LostWritesAdvice = "save its files as they read now with `snapws commit --to-fork NAME --accept-torn-files`, and check them there, " +
+	"or copy what you can verify out of the mount, then discard it"
+
 // FlusherConfig describes the directory of a Flusher.
 type FlusherConfig struct {
 	// Root is the directory that the mount's Scanner walks.
@@ -224,7 +228,7 @@ func (f *Flusher) CheckIntegrity() error {
 		}
 	}
 	return apierror.New(apierror.BaseDamaged, "writes to the mount were lost (%s), so its damage cannot be told from the run's changes: "+
-		"copy what you can verify out of the mount, then discard it", cause)
+		"%s", cause, LostWritesAdvice)
 }
 
 // SyncFileSystem makes every write to the mount durable.

@@ -21,6 +21,15 @@ type contentChanges struct {
 	addedPaths   []string
 }
 
+func computeContentKey(entry manifest.Entry) string {
+	var hashes []byte
+	for _, hash := range entry.Chunks {
+		hashes = append(hashes, hash[:]...)
+	}
+	hash := chunk.ComputeHash(hashes)
+	return hex.EncodeToString(hash[:])
+}
+
 func groupChangesByContent(base, tree manifest.Tree) map[string]contentChanges {
 	groups := map[string]contentChanges{}
 	for before, after := range manifest.Diff(base, tree) {
@@ -28,12 +37,7 @@ func groupChangesByContent(base, tree manifest.Tree) map[string]contentChanges {
 			if entry.Kind != manifest.File || entry.Size == 0 || before.HasSameContent(after) {
 				continue
 			}
-			var hashes []byte
-			for _, hash := range entry.Chunks {
-				hashes = append(hashes, hash[:]...)
-			}
-			hash := chunk.ComputeHash(hashes)
-			key := hex.EncodeToString(hash[:])
+			key := computeContentKey(entry)
 			group := groups[key]
 			if group.size = entry.Size; side == 0 {
 				group.removedCount++

@@ -154,7 +154,7 @@ func RetryWhileBusy(ctx context.Context, operation func() error) error {
 
 // Capture implements Mount.Capture.
 func (s *Scanner) Capture(ctx context.Context, options CaptureOptions) (capture *Capture, err error) {
-	if err := s.Flusher.CheckIntegrity(); err != nil {
+	if err := s.Flusher.CheckIntegrity(); err != nil && !options.AcceptsLostWrites {
 		return nil, err
 	}
 	s.mutex.Lock()

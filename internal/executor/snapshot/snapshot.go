@@ -189,6 +189,8 @@ type CaptureOptions struct {
 	Included Selection
 	// AllowOpenFiles captures files that are open for writing as they are.
 	AllowOpenFiles bool
+	// AcceptsLostWrites captures a mount whose disk has failed as it reads now. The result must not be recorded as saved.
+	AcceptsLostWrites bool
 	// SinglePass gives up atomicity, so that a running writer does not make the
 	// capture busy. The result is fit for display, not for a commit.
 	SinglePass bool

@@ -33,6 +33,8 @@ type writer struct {
 	// layouts has the files of spec.Layouts by their paths below root.
 	layouts map[string]*laidOutFile
 	root    int
+	// cloneSources maps results of computeContentKey to a *cloneSource.
+	cloneSources sync.Map
 
 	mutex    sync.Mutex
 	segments map[string]*os.File
@@ -190,28 +192,17 @@ func (w *writer) addVersion(version fileVersion, entry manifest.Entry) {
 	}
 }
 
-func (w *writer) writeFile(parent int, name string, entry manifest.Entry) error {
+// writeFile takes the path of a finished file whose blocks the new one shares, or "".
+func (w *writer) writeFile(parent int, name string, entry manifest.Entry, sourcePath string) error {
 	file, err := openAt(parent, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0)
 	if err != nil {
 		return err
 	}
 	defer unix.Close(file)
-	isChanged, isSparse := w.isChanged(entry), w.isSparse(entry)
-	if isSparse {
-		if err := unix.Ftruncate(file, entry.Size); err != nil {
+	if !w.cloneFile(file, sourcePath) {
+		if err := w.writeContent(file, entry); err != nil {
 			return err
 		}
-	}
-	for index, ref := range entry.AllChunks() {
-		if w.ctx.Err() != nil {
-			return context.Cause(w.ctx)
-		}
-		if isSparse || !w.copyFromSegment(file, index, ref) {
-			if err := w.copyFromReader(file, entry, index, isChanged); err != nil {
-				return err
-			}
-		}
-		progress.From(w.ctx).Add(int64(ref.Size))
 	}
 	if err := w.setOwner(file, ""); err != nil {
 		return err
@@ -232,13 +223,34 @@ func (w *writer) writeFile(parent int, name string, entry manifest.Entry) error 
 		if err := unix.Unlinkat(parent, name, 0); err != nil {
 			return err
 		}
-		return w.writeFile(parent, name, entry)
+		return w.writeFile(parent, name, entry, sourcePath)
 	}
 	if w.onStaged != nil {
 		w.onStaged(file)
 	}
 	if w.scanner != nil {
 		w.addVersion(version, entry)
+	}
+	return nil
+}
+
+func (w *writer) writeContent(file int, entry manifest.Entry) error {
+	isChanged, isSparse := w.isChanged(entry), w.isSparse(entry)
+	if isSparse {
+		if err := unix.Ftruncate(file, entry.Size); err != nil {
+			return err
+		}
+	}
+	for index, ref := range entry.AllChunks() {
+		if w.ctx.Err() != nil {
+			return context.Cause(w.ctx)
+		}
+		if isSparse || !w.copyFromSegment(file, index, ref) {
+			if err := w.copyFromReader(file, entry, index, isChanged); err != nil {
+				return err
+			}
+		}
+		progress.From(w.ctx).Add(int64(ref.Size))
 	}
 	return nil
 }

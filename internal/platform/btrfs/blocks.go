@@ -20,6 +20,9 @@ const (
 // A Range has the bytes from Start up to, but not including, End.
 type Range struct{ Start, End int64 }
 
+// CompareRanges orders ranges by their start.
+func CompareRanges(a, b Range) int { return cmp.Compare(a.Start, b.Start) }
+
 // reservedRanges has the start of the device, with the superblock, and the superblock's two copies.
 var reservedRanges = []Range{{0, 1 << 20}, {64 << 20, 64<<20 + superblockBytes}, {256 << 30, 256<<30 + superblockBytes}}
 
@@ -122,29 +125,51 @@ func (u *UsedBlocks) AddChanges(descriptor int, minTransactionID uint64) error {
 			}
 		}))
 	}
-	groups, groupsErr := listBlockGroups(descriptor)
-	if err = errors.Join(err, groupsErr); err != nil {
-		return err
-	}
-	for _, used := range logicalRanges {
-		// No extent spans two groups. One without a group was freed during the call.
-		index, _ := slices.BinarySearchFunc(groups, used.Start, func(group blockGroup, start int64) int { return cmp.Compare(group.logical.End-1, start) })
-		if index < len(groups) && groups[index].logical.Start <= used.Start {
+	ranges, mapErr := mapToDevice(descriptor, logicalRanges)
+	u.ranges = mergeRanges(slices.Concat(u.ranges, ranges, reservedRanges))
+	return errors.Join(err, mapErr)
+}
+
+// ListPreallocated returns the ascending ranges of the device that the files of the top subvolume have preallocated.
+func ListPreallocated(descriptor int) ([]Range, error) {
+	var logicalRanges []Range
+	err := new(searchArgument).visitItems(descriptor, topSubvolumeID, 0, func(i item) {
+		if i.itemType == fileExtentType && i.data[kindOffset] == preallocatedKind {
+			logicalRanges = append(logicalRanges, i.getReferencedRange())
+		}
+	})
+	ranges, mapErr := mapToDevice(descriptor, logicalRanges)
+	return mergeRanges(ranges), errors.Join(err, mapErr)
+}
+
+// mapToDevice takes the ranges of extents, none of which spans two block groups. It omits those whose group was freed.
+func mapToDevice(descriptor int, logicalRanges []Range) (ranges []Range, _ error) {
+	groups, err := listBlockGroups(descriptor)
+	for _, r := range logicalRanges {
+		index, _ := slices.BinarySearchFunc(groups, r.Start, func(group blockGroup, start int64) int { return cmp.Compare(group.logical.End-1, start) })
+		if index < len(groups) && groups[index].logical.Start <= r.Start {
 			shift := groups[index].deviceOffset - groups[index].logical.Start
-			u.ranges = append(u.ranges, Range{used.Start + shift, used.End + shift})
+			ranges = append(ranges, Range{r.Start + shift, r.End + shift})
 		}
 	}
-	u.ranges = mergeRanges(append(u.ranges, reservedRanges...))
-	return nil
+	return ranges, err
+}
+
+// These are the offsets in an item of fileExtentType, and two values at kindOffset.
+const (
+	compressionOffset, kindOffset, addressOffset, diskBytesOffset, startOffset, bytesOffset = 16, 20, 21, 29, 37, 45
+	regularKind, preallocatedKind                                                           = 1, 2
+)
+
+// getReferencedRange returns the part of its uncompressed extent to which an item of fileExtentType refers.
+func (i item) getReferencedRange() Range {
+	start := i.readInteger(addressOffset) + i.readInteger(startOffset)
+	return Range{start, start + i.readInteger(bytesOffset)}
 }
 
 // findUsedRange returns the logical addresses of the tree block or the written content that i describes.
 func (i item) findUsedRange() (_ Range, isUsed bool) {
-	const (
-		extentFlagsOffset, treeBlockFlag                         = 16, 2
-		compressionOffset, kindOffset, regularKind               = 16, 20, 1
-		addressOffset, diskBytesOffset, startOffset, bytesOffset = 21, 29, 37, 45
-	)
+	const extentFlagsOffset, treeBlockFlag = 16, 2
 	switch i.itemType {
 	case metadataItemType:
 		return Range{int64(i.objectID), int64(i.objectID) + nodeBytes}, true
@@ -156,14 +181,13 @@ func (i item) findUsedRange() (_ Range, isUsed bool) {
 		} else if address := i.readInteger(addressOffset); i.data[compressionOffset] != 0 {
 			return Range{address, address + i.readInteger(diskBytesOffset)}, true
 		}
-		start := i.readInteger(addressOffset) + i.readInteger(startOffset)
-		return Range{start, start + i.readInteger(bytesOffset)}, true
+		return i.getReferencedRange(), true
 	}
 	return Range{}, false
 }
 
 func mergeRanges(ranges []Range) []Range {
-	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortFunc(ranges, CompareRanges)
 	merged := ranges[:0]
 	for _, r := range ranges {
 		if last := len(merged) - 1; last >= 0 && r.Start <= merged[last].End {

@@ -15,10 +15,13 @@ import (
 	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/descriptorlimit"
 )
 
 const (
 	maxCachedWorkspaces, maxCachedForks = 1024, 256
+	// Each count is also at most 1/descriptorDivisor of RLIMIT_NOFILE. A stack keeps about three descriptors for each of its layers.
+	descriptorDivisor = 64
 	// maxCachedBytes bounds the disk space of the base images.
 	maxCachedBytes = 2 << 30
 	idleTimeout    = 10 * time.Minute
@@ -78,6 +81,7 @@ type workspaceLayers struct {
 func newLayerCache(factory *layerFactory) *layerCache {
 	newCache := func(maxCount int, forks *layerCache) *layerCache {
 		workspaces, _ := simplelru.NewLRU[id.Workspace, *workspaceLayers](math.MaxInt, nil) // The size is positive. evict applies the bound.
+		maxCount = min(maxCount, descriptorlimit.Get()/descriptorDivisor)
 		return &layerCache{layerFactory: factory, maxCount: maxCount, forks: forks, workspaces: workspaces}
 	}
 	return newCache(maxCachedWorkspaces, newCache(maxCachedForks, nil))

@@ -385,15 +385,18 @@ func (m *mount) checkUpper() error {
 	return nil
 }
 
-// checkPublished returns an error unless the target's path leads to this mount.
+// checkPublished is checkAttached for a mount whose store must not have failed.
 func (m *mount) checkPublished() error {
-	if err := m.checkUpper(); err != nil {
+	if err := m.checkAttached(); err != nil || m.store == nil {
 		return err
 	}
-	if m.store != nil {
-		if err := m.store.CheckIntegrity(); err != nil {
-			return err
-		}
+	return m.store.CheckIntegrity()
+}
+
+// checkAttached returns an error unless the target's path leads to this mount.
+func (m *mount) checkAttached() error {
+	if err := m.checkUpper(); err != nil {
+		return err
 	}
 	root, err := openDevice(m.target.Path, m.device)
 	if err != nil {
@@ -409,6 +412,9 @@ func (m *mount) Capture(ctx context.Context, options snapshot.CaptureOptions) (*
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if options.AcceptsLostWrites {
+		return snapshot.CaptureWhilePublished(ctx, m.scanner, options, m.checkAttached)
+	}
 	return snapshot.CaptureWhilePublished(ctx, m.scanner, options, m.checkPublished)
 }
 

@@ -70,11 +70,7 @@ func TestOverwritesNeedNoSpaceAfterAnErasureOrAShrink(t *testing.T) {
 	const fileBytes = 16 << 20
 	f := newFixture(t, 64<<20)
 	ended, l := f.createLayer("ended", 0), f.createLayer("live", fileBytes*5/4)
-	for index := range 16 {
-		f.adjustSize(f.current)
-		file, err := os.Create(getFilePath(ended, fmt.Sprint(index)))
-		require.NoError(t, errors.Join(err, unix.Fallocate(int(file.Fd()), 0, 0, 32<<20), file.Close()))
-	}
+	f.preallocateFiles(ended, 16)
 	_, err := f.appendBlocks(getFilePath(l, "database"), make([]byte, fileBytes), fileBytes)
 	require.NoError(t, err)
 	f.deleteLayer(ended)

@@ -21,7 +21,7 @@ import (
 	"github.com/quillfern/snapws/internal/platform/mountapi"
 )
 
-// An image is a file with a Btrfs, whose root has the directories SUBVOLUME/LAYER. Its invariants:
+// An image is a file with a Btrfs, whose root has the directories SUBVOLUME/LAYER, and the ballast. Its invariants:
 //
 //   - The file has a block for each byte that the file system may use, except with Options.IsSparse.
 //   - No block of a layer is ever relocated: each later overwrite would need space, which Btrfs has not reserved.
@@ -42,11 +42,14 @@ type image struct {
 
 	// eraseMutex is held while an eraser runs, and keeps the image open and its file from shrinking.
 	eraseMutex sync.Mutex
-	// resizeMutex serializes the changes of the file's size and allocation, and guards the next two fields.
-	resizeMutex sync.Mutex
+	// resizeMutex serializes the changes of the file's size and allocation, and guards the next three fields.
+	resizeMutex   sync.Mutex
+	ballastRanges []btrfs.Range
 	// parentQuotaBytes is the stored quota of all layers, 0 for none, or -1 if it is unknown. remountTime is that of the last Layer.PrepareRemount.
 	parentQuotaBytes int64
 	remountTime      time.Time
+	// ballastBytes is the sum of ballastRanges.
+	ballastBytes atomic.Int64
 	// hasHoles says that the file could not be allocated again after an erasure or a sparse copy.
 	hasHoles atomic.Bool
 	// hasFreedBlocks says that a layer may have been deleted since the last eraseFreedBlocks.
@@ -118,7 +121,6 @@ func (i *image) open() (err error) {
 		return err
 	}
 	i.hasFreedBlocks.Store(true)
-	_ = i.fillHoles() // It sets hasHoles. The layers must stay readable on a full disk.
 	if i.mount, err = i.createMount(); i.wasMounted && (errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EIO)) {
 		return i.newFailureError() // Btrfs gives no new mount of a file system that has failed.
 	} else if err != nil {
@@ -128,7 +130,13 @@ func (i *image) open() (err error) {
 		return os.NewSyscallError("open the root of the pool", err)
 	}
 	i.limitDirtyBytes()
-	return i.thaw()
+	if err := i.thaw(); err != nil {
+		return err
+	} else if err := i.deallocateBallast(); err != nil {
+		slog.Warn("the pool keeps the disk space of its ballast", "path", i.path, "error", err)
+	}
+	_ = i.fillHoles() // It sets hasHoles. The layers must stay readable on a full disk.
+	return nil
 }
 
 // limitDirtyBytes bounds how long a sync of the pool waits for other runs' writes. It needs Linux 6.2 and a writable /sys.
@@ -175,6 +183,9 @@ func (i *image) listLayerNames() (map[string][]string, error) {
 	rootPath, layerNames := snapshot.GetDescriptorPath(i.root), map[string][]string{}
 	subvolumes, err := os.ReadDir(rootPath)
 	for _, subvolume := range subvolumes {
+		if subvolume.Name() == ballastName {
+			continue
+		}
 		entries, readErr := os.ReadDir(filepath.Join(rootPath, subvolume.Name()))
 		names := make([]string, len(entries))
 		for index, entry := range entries {
@@ -201,8 +212,8 @@ func hasFailed(root int) bool {
 }
 
 func (i *image) newFailureError() error {
-	return apierror.New(apierror.BaseDamaged, "writes to the mount were lost, because the disk of %q failed (see the kernel's log for %s): "+
-		"copy what you can verify out of the mount, then discard it", i.path, filepath.Base(i.device.Name()))
+	return apierror.New(apierror.BaseDamaged, "writes to the mount were lost, because the disk of %q failed (see the kernel's log for %s): %s",
+		i.path, filepath.Base(i.device.Name()), snapshot.LostWritesAdvice)
 }
 
 func (i *image) isDeleted() bool {
@@ -210,4 +221,6 @@ func (i *image) isDeleted() bool {
 	return unix.Fstat(int(i.file.Fd()), &stat) != nil || stat.Nlink == 0
 }
 
-func (i *image) isUsable() bool { return !hasFailed(i.root) && !i.isDeleted() }
+func (i *image) isUsable() bool {
+	return !hasFailed(i.root) && !i.isDeleted() && i.ballastBytes.Load() < maxBallastBytes
+}

@@ -39,7 +39,7 @@ type Config struct {
 	InheritedNames []string
 }
 
-// Pool creates layers in its current image. It has another one only while layers remain in an image that has failed.
+// Pool creates layers in its current image. It has another one only while layers remain in an image that has failed, or has maxBallastBytes.
 //
 // Lock order: image.eraseMutex, image.resizeMutex, Pool.mutex.
 type Pool struct {

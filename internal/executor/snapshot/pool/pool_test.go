@@ -92,7 +92,7 @@ func (f *fixture) requireAllocated() {
 	var stat unix.Stat_t
 	usage, err := btrfs.GetDeviceUsage(i.root)
 	require.NoError(f, errors.Join(err, unix.Stat(i.path, &stat)))
-	require.GreaterOrEqual(f, min(stat.Size, stat.Blocks*512), usage.TotalBytes)
+	require.GreaterOrEqual(f, min(stat.Size, stat.Blocks*512+i.ballastBytes.Load()), usage.TotalBytes)
 }
 
 // A layer's name is the name and the content of its file, so a search of the image finds either.
@@ -164,15 +164,15 @@ func TestSizeLeavesTheReserveAndIsStable(t *testing.T) {
 		usage.TotalBytes = (usage.AssignedBytes+drawBytes())/sizeStep*sizeStep + btrfs.MinFormatBytes
 		space, headroomBytes := snapshot.DiskSpace{FreeBytes: drawBytes()}, drawBytes()*random.Int64N(2)
 		space.TotalBytes = usage.TotalBytes + space.FreeBytes + drawBytes()
-		isClosing := random.IntN(2) == 0
-		size := computeSize(usage, space, headroomBytes, isClosing)
+		ballastBytes, isClosing := drawBytes()*random.Int64N(2), random.IntN(2) == 0
+		size := computeSize(usage, space, headroomBytes, ballastBytes, isClosing)
 		require.GreaterOrEqual(t, size, max(usage.AssignedBytes, btrfs.MinFormatBytes))
 		space.FreeBytes -= size - usage.TotalBytes
 		if size > usage.TotalBytes {
 			require.GreaterOrEqual(t, space.FreeBytes, getReserveBytes(space))
 		}
 		usage.TotalBytes = size
-		require.Equal(t, size, computeSize(usage, space, headroomBytes, isClosing))
+		require.Equal(t, size, computeSize(usage, space, headroomBytes, ballastBytes, isClosing))
 	}
 }
 

@@ -29,8 +29,8 @@ var needsParentQuota = sync.OnceValue(func() bool {
 // getMaxBlockGroupBytes returns the most that Btrfs assigns at once in a device of totalBytes.
 func getMaxBlockGroupBytes(totalBytes int64) int64 { return min(totalBytes/10+sizeStep, 1<<30) }
 
-func getMetadataMarginBytes(totalBytes int64) int64 {
-	return minMetadataMarginBytes + totalBytes/metadataMarginDivisor
+func (i *image) getMetadataMarginBytes(totalBytes int64) int64 {
+	return minMetadataMarginBytes + (totalBytes-i.ballastBytes.Load())/metadataMarginDivisor
 }
 
 // getWithheldBytes returns the part of an image that the quota keeps from its layers. An image below btrfs.MinResizeBytes has never grown.
@@ -38,7 +38,7 @@ func (i *image) getWithheldBytes(totalBytes int64) int64 {
 	if !i.hasParentQuota || totalBytes < btrfs.MinResizeBytes {
 		return 0
 	}
-	return getMaxBlockGroupBytes(totalBytes) + getMetadataMarginBytes(totalBytes)
+	return getMaxBlockGroupBytes(totalBytes) + i.getMetadataMarginBytes(totalBytes)
 }
 
 // updateParentQuota needs resizeMutex. It also removes the quota that an older kernel needed.
@@ -54,7 +54,8 @@ func (i *image) updateParentQuota() error {
 			return err
 		}
 		// Metadata cannot use the space of deleted content until a whole block group is empty.
-		if quotaBytes = usage.TotalBytes - withheldBytes; usage.TotalBytes-usage.AssignedBytes+freeMetadataBytes < getMetadataMarginBytes(usage.TotalBytes)*3/4 {
+		isMetadataFull := usage.TotalBytes-usage.AssignedBytes+freeMetadataBytes < i.getMetadataMarginBytes(usage.TotalBytes)*3/4
+		if quotaBytes = max(usage.TotalBytes-i.ballastBytes.Load()-withheldBytes, 1); isMetadataFull {
 			quotaBytes = 1
 		}
 	}

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -39,13 +41,14 @@ func getReserveBytes(space snapshot.DiskSpace) int64 {
 }
 
 // computeSize returns the size that an image should have, given the space of the data directory. headroomBytes is Options.HeadroomBytes.
+// Neither usage nor the result includes ballastBytes.
 // The result is usage.TotalBytes while the image has between 3/4 and 3/2 of its headroom. With isClosing, it is never less.
-func computeSize(usage btrfs.DeviceUsage, space snapshot.DiskSpace, headroomBytes int64, isClosing bool) int64 {
+func computeSize(usage btrfs.DeviceUsage, space snapshot.DiskSpace, headroomBytes, ballastBytes int64, isClosing bool) int64 {
 	unassignedBytes := usage.TotalBytes - usage.AssignedBytes
 	availableBytes := max(unassignedBytes+space.FreeBytes-getReserveBytes(space), 0)
 	headroomBytes = cmp.Or(headroomBytes, min(max(availableBytes/headroomDivisor, minDefaultHeadroomBytes), maxDefaultHeadroomBytes))
-	// A block group takes up to a tenth of the image at once. Half of what is available stays for the cache.
-	headroomBytes = max(min(max(headroomBytes, usage.AssignedBytes/2), availableBytes/2), minHeadroomBytes)
+	// A block group takes up to a tenth of the image and its ballast at once, and at most 1 GiB. Half of what is available stays for the cache.
+	headroomBytes = max(min(max(headroomBytes, usage.AssignedBytes/2+min(ballastBytes/8, 3<<29)), availableBytes/2), minHeadroomBytes)
 	if isClosing {
 		headroomBytes = max(headroomBytes, minClosedHeadroomBytes)
 	}
@@ -69,12 +72,14 @@ func computeInitialSize(space snapshot.DiskSpace) int64 {
 	return btrfs.MinFormatBytes
 }
 
-// planSize returns the usage of i, in which what its quota withholds counts as assigned, and the result of computeSize.
+// planSize returns the usage of i without its ballast, and the result of computeSize for that. What its quota withholds counts as assigned.
 func (p *Pool) planSize(i *image) (usage btrfs.DeviceUsage, size int64, _ error) {
 	usage, usageErr := btrfs.GetDeviceUsage(i.root)
-	usage.AssignedBytes = min(usage.AssignedBytes+i.getWithheldBytes(usage.TotalBytes), usage.TotalBytes)
+	withheldBytes, ballastBytes := i.getWithheldBytes(usage.TotalBytes), i.ballastBytes.Load()
+	usage.TotalBytes -= ballastBytes
+	usage.AssignedBytes = min(usage.AssignedBytes-ballastBytes+withheldBytes, usage.TotalBytes)
 	space, err := snapshot.GetDiskSpace(p.config.Directory)
-	return usage, computeSize(usage, space, p.config.HeadroomBytes, p.closing.Err() != nil), errors.Join(usageErr, err)
+	return usage, computeSize(usage, space, p.config.HeadroomBytes, ballastBytes, p.closing.Err() != nil), errors.Join(usageErr, err)
 }
 
 // growIfLow waits for a resize only if i has less than half of its headroom, as a new image does. The caller has a layer in i.
@@ -89,7 +94,7 @@ func (p *Pool) growIfLow(i *image) {
 	}
 }
 
-// maintainSize adjusts the current image before the runs can use up its headroom. An image that has had no layer keeps its first size.
+// maintainSize adjusts the images before the runs can use up their headroom. An image that has had no layer keeps its first size.
 func (p *Pool) maintainSize() {
 	for interval, requests := maxCheckInterval, p.resizeRequests; ; {
 		select {
@@ -99,13 +104,16 @@ func (p *Pool) maintainSize() {
 		case <-time.After(interval):
 		}
 		p.mutex.Lock()
-		i, isIdle := p.current, len(p.layers) == 0
-		isUsed := i != nil && len(i.layerCounts)+len(i.emptySubvolumes) > 0
+		isIdle := len(p.layers) == 0
+		usedImages := slices.DeleteFunc(slices.Collect(maps.Values(p.images)), func(i *image) bool {
+			return i.file == nil || len(i.layerCounts)+len(i.emptySubvolumes) == 0
+		})
 		p.mutex.Unlock()
-		if isUsed {
-			interval, requests = p.adjustSize(i), nil
+		interval, requests = maxCheckInterval, nil
+		for _, i := range usedImages {
+			interval = min(interval, p.adjustSize(i))
 		}
-		if isIdle || !isUsed {
+		if isIdle || len(usedImages) == 0 {
 			interval, requests = maxCheckInterval, p.resizeRequests
 		}
 	}
@@ -115,17 +123,17 @@ func (p *Pool) maintainSize() {
 func (p *Pool) adjustSize(i *image) time.Duration {
 	i.resizeMutex.Lock()
 	defer i.resizeMutex.Unlock()
-	if i.file == nil || hasFailed(i.root) {
+	if i.file == nil || hasFailed(i.root) || p.deleteIfOnlyBallast(i) {
 		return maxCheckInterval
 	}
 	usage, size, err := p.planSize(i)
 	if err == nil && i.hasHoles.Load() {
 		err = i.fillHoles()
 	}
-	if err == nil && size > usage.TotalBytes {
-		err = i.resize(usage.TotalBytes, size)
+	if ballastBytes := i.ballastBytes.Load(); err == nil && size > usage.TotalBytes {
+		err = i.resize(usage.TotalBytes+ballastBytes, size+ballastBytes)
 	} else if err == nil && size < usage.TotalBytes {
-		err = p.shrink(i, usage.TotalBytes, size)
+		err = p.shrink(i, usage.TotalBytes+ballastBytes, size+ballastBytes)
 	}
 	if err = errors.Join(err, i.updateParentQuota()); err != nil {
 		slog.Debug("cannot resize the pool", "path", i.path, "size", size, "error", err)
@@ -137,7 +145,7 @@ func (p *Pool) adjustSize(i *image) time.Duration {
 	return min(max(interval, minCheckInterval), maxCheckInterval)
 }
 
-// shrink cuts off the unassigned end of i, down to targetSize. It deletes an image without layers that would keep over twice that size.
+// shrink cuts off the unassigned end of i, down to targetSize. Where that has ended, it adds the rest to the ballast.
 func (p *Pool) shrink(i *image, oldSize, targetSize int64) error {
 	if !i.eraseMutex.TryLock() {
 		return nil
@@ -148,17 +156,14 @@ func (p *Pool) shrink(i *image, oldSize, targetSize int64) error {
 		return err
 	}
 	// Btrfs may assign another block group before the resize begins.
-	newSize := max(targetSize, roundSize(assignedEnd+getMaxBlockGroupBytes(oldSize)+sizeStep))
-	if newSize < oldSize {
+	if newSize := max(targetSize, roundSize(assignedEnd+getMaxBlockGroupBytes(oldSize)+sizeStep)); newSize < oldSize {
 		return i.resize(oldSize, newSize)
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if oldSize > 2*targetSize && i == p.current && len(i.layerCounts) == 0 {
-		p.current = nil
-		p.deleteIfUnused(i)
+	excessBytes := (oldSize - targetSize) * 3 / 4 // The ballast raises the headroom.
+	if excessBytes < minHeadroomBytes {
+		return nil
 	}
-	return nil
+	return i.addBallast(excessBytes)
 }
 
 // makeRoomForRemount gives metadata some space in a full image.
@@ -213,19 +218,40 @@ func allocate(file int, mode uint32, startOffset, endOffset int64) error {
 	}
 }
 
-// fillHoles allocates the whole file, and sets hasHoles. XFS refuses a range that exceeds its free space, even if the range is allocated.
+// fillHoles allocates the file outside its ballast, and sets hasHoles.
 func (i *image) fillHoles() error {
-	const statBlockSize, pieceBytes = 512, 4 << 20
+	const statBlockSize = 512
 	var stat unix.Stat_t
 	err := unix.Fstat(int(i.file.Fd()), &stat)
-	if err == nil && i.allocateRange(i.file, 0, stat.Size) != nil {
-		for offset := int64(0); offset < stat.Size && err == nil; offset += pieceBytes {
-			err = i.allocateRange(i.file, offset, min(offset+pieceBytes, stat.Size))
+	var startOffset int64
+	for _, ballast := range append(slices.Clip(i.ballastRanges), btrfs.Range{Start: stat.Size, End: stat.Size}) {
+		if err == nil && !i.isSparse && startOffset < ballast.Start {
+			err = i.fillRange(startOffset, ballast.Start)
 		}
+		startOffset = ballast.End
 	}
-	if unix.Fstat(int(i.file.Fd()), &stat) == nil && stat.Blocks*statBlockSize >= stat.Size {
+	if unix.Fstat(int(i.file.Fd()), &stat) == nil && stat.Blocks*statBlockSize >= stat.Size-i.ballastBytes.Load() {
 		err = nil
 	}
 	i.hasHoles.Store(err != nil)
+	return err
+}
+
+// fillRange also gives the file its own copy of the blocks that it shares, as after `cp -a` on XFS.
+func (i *image) fillRange(startOffset, endOffset int64) (err error) {
+	const pieceBytes = 4 << 20
+	fill := func(startOffset, endOffset int64) error {
+		if allocate(int(i.file.Fd()), unix.FALLOC_FL_UNSHARE_RANGE, startOffset, endOffset) == nil {
+			return nil
+		}
+		return i.allocateRange(i.file, startOffset, endOffset)
+	}
+	if fill(startOffset, endOffset) == nil {
+		return nil
+	}
+	// XFS refuses a range that exceeds its free space, even if the range is allocated.
+	for ; startOffset < endOffset && err == nil; startOffset += pieceBytes {
+		err = fill(startOffset, min(startOffset+pieceBytes, endOffset))
+	}
 	return err
 }
