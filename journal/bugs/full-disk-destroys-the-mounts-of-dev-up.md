@@ -6,4 +6,4 @@
 - **Cause:** `dev up` selected sparse pools for more than five executors.
 - **Fix:** Its pools are always allocated. The executors divide one default headroom, and get at least 256 MiB each.
 - **Cost:** An executor with a mount takes 256 MiB or more. For dozens, pass `--executor-flag=--sparse-pool`.
-- **Test:** `TestManyExecutorsGetTheSmallestAllocatedHeadroom`, with `TestDiskThatAnotherProgramFills`.
+- **Test:** `TestDevClusterHasSmallAllocatedPools`, with `TestDiskThatAnotherProgramFills`.

@@ -127,6 +127,9 @@ func checkOverlay(directory string) (Check, snapshot.Traits) {
 
 // checkFUSE says which kind of mount a caller without options gets from a backend with traits.
 func checkFUSE(traits snapshot.Traits) Check {
+	if err := checkFUSETimeouts("/proc/sys/fs/fuse"); err != nil {
+		return Check{"fuse", Warning, err.Error()}
+	}
 	switch supportsStandby, err := device.CheckSupport(); {
 	case err != nil:
 		return Check{"fuse", Warning, "without FUSE, every mount waits for all of its content: " + err.Error()}

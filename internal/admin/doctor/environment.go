@@ -86,3 +86,14 @@ func checkOpenFiles(directory string) Check {
 	}
 	return Check{name, Passed, "fanotify detects files that are open for writing, and needs no CAP_LEASE"}
 }
+
+// checkFUSETimeouts fails if a sysctl in directory bounds FUSE requests. Older kernels have neither.
+func checkFUSETimeouts(directory string) error {
+	for _, name := range []string{"default_request_timeout", "max_request_timeout"} {
+		if text, err := os.ReadFile(filepath.Join(directory, name)); err == nil && strings.TrimSpace(string(text)) != "0" {
+			return fmt.Errorf("fs.fuse.%s is %s s, expected 0: one read that waits so long for storage fails the reads of every incomplete mount",
+				name, strings.TrimSpace(string(text)))
+		}
+	}
+	return nil
+}
