@@ -10,11 +10,7 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-const (
-	queuePollInterval = 50 * time.Millisecond
-	// queuedCommitIdleTimeout is how long a read of the log waits for a queued commit that makes no step.
-	queuedCommitIdleTimeout = 4 * time.Second
-)
+const queuePollInterval = 50 * time.Millisecond
 
 // withdrawCommand returns the recorded result of command, or else records its refusal. It needs no reservation and no space for content.
 // The refusal is upload_expired, after which a sender that still waits starts again under the same request key.
@@ -56,7 +52,7 @@ func (s *service) waitForQueuedCommits(ctx context.Context, workspace string) er
 			}
 			if remainingCount++; !isObserved || previous.touchedClock != commit.TouchedClock {
 				observations[number] = observation{commit.TouchedClock, time.Now()}
-			} else if time.Since(previous.time) >= queuedCommitIdleTimeout {
+			} else if time.Since(previous.time) >= state.QueuedCommitIdleTimeout {
 				configuration, index := s.replica.GetNewestConfiguration()
 				s.replica.client.UpdateMembership(configuration.GetMembership(), index)
 				if response, err := s.replica.client.Propose(ctx, &pb.ProposeRequest{Command: commit.Command, IsWithdrawal: true}); response == nil {

@@ -58,6 +58,9 @@ func (t *transaction) commit(r request, commit *pb.Commit) (*pb.Result, error) {
 	if len(commit.Payload.GetStageId()) > 0 {
 		return t.commitStage(r, workspace, mount)
 	}
+	if t.abortIdleStage(workspace, commit.Payload.GetDelta()) {
+		return &pb.Result{InProgress: true}, nil
+	}
 	e := t.openEditor(workspace, mount, newProgress())
 	defer e.close()
 	e.rows.inheritedRows = t.prefetcher.getInheritedRows(workspace)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -134,6 +135,22 @@ func (t *transaction) abortStage(stage *pb.StageRecord) {
 		t.noteGarbage(workspace, t.getRetentionStart())
 		t.saveWorkspace(workspace)
 	}
+}
+
+// abortIdleStage keeps a stage whose sender has stopped from making the outputs of a direct commit stale. It reports whether it aborted one. Since version 5.
+func (t *transaction) abortIdleStage(workspace *pb.WorkspaceRecord, delta *pb.Delta) bool {
+	first := getPublishingStage(workspace)
+	if first == nil || !t.isActive(format.StateVersion5) || !slices.ContainsFunc(delta.GetChanges(), func(change *pb.Change) bool {
+		return change.Role == pb.ChangeRole_CHANGE_ROLE_OUTPUT || change.Role == pb.ChangeRole_CHANGE_ROLE_REGENERABLE
+	}) {
+		return false
+	}
+	stage := t.getStage(first.Id)
+	isIdle := stage.TouchedClock+int64(QueuedCommitIdleTimeout) <= t.global.Clock
+	if isIdle {
+		t.abortStage(stage)
+	}
+	return isIdle
 }
 
 // expireStage aborts the stage with this number if it has been idle for timeout, and otherwise restarts its timer of that kind.

@@ -1,6 +1,13 @@
 package state
 
-import "github.com/quillfern/snapws/proto/pb"
+import (
+	"time"
+
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// QueuedCommitIdleTimeout is how long others wait for a queued commit that makes no step. Its sender then stages it again.
+const QueuedCommitIdleTimeout = 4 * time.Second
 
 // QueuedCommit is a staged commit in a publish queue. Any sender of a later one can apply it.
 type QueuedCommit struct {
