@@ -12,10 +12,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/test/testcluster"
@@ -77,9 +79,11 @@ func (f *fixture) runRelease(executor *node, expectedCode int, arguments ...stri
 }
 
 func startRelease(t *testing.T, commit string) *fixture {
-	cluster := testcluster.Init(t, testcluster.Config{
-		Binary: testcluster.BuildCommit(t, commit), ExecutorCount: 3, StorageFlags: []string{"--seal-age=1s"},
-	})
+	config := testcluster.Config{Binary: testcluster.BuildCommit(t, commit), ExecutorCount: 3, StorageFlags: []string{"--seal-age=1s"}}
+	if commit == format.PreviousRelease {
+		config.GatewayCount = 1
+	}
+	cluster := testcluster.Init(t, config)
 	f := &fixture{Cluster: cluster, t: t, releaseBinary: cluster.Binary, currentBinary: filepath.Join(cluster.Directory, "snapws-current")}
 	testcluster.RunTool(t, "install", "-m", "755", testcluster.GetBinary(t), f.currentBinary)
 	f.Executors[1].SetFlag("--backend", testcluster.Copy)
@@ -143,6 +147,25 @@ func (f *fixture) exerciseExecutors() {
 		f.runRelease(executor, 0, "undelete", name)
 	}
 	f.runRelease(f.Executors[0], 0, "gc")
+	f.exerciseGateways()
+}
+
+func (f *fixture) exerciseGateways() {
+	for _, gateway := range f.Gateways {
+		api := gateway.NewClient(f.IssueToken(access.Grant{Subject: "api", Prefix: "existing/", Rights: []access.Right{access.Read, access.Write}}, time.Hour))
+		ctx, name := f.t.Context(), "existing/"+filepath.Base(f.NewPath())
+		created, err := api.Create(ctx, name, client.CreateOptions{Profile: "agent"})
+		require.NoError(f.t, err)
+		options := client.PutOptions{BaseGeneration: 1, GenerationID: created.GenerationID, RequireHead: true}
+		_, err = api.Put(ctx, name, "file", strings.NewReader(name), options)
+		require.NoError(f.t, err)
+		_, err = api.Put(ctx, name, "other", strings.NewReader(name), options)
+		require.ErrorIs(f.t, err, client.ErrConflict)
+		var content strings.Builder
+		_, err = api.ReadFile(ctx, name, "file", &content, client.ReadOptions{})
+		require.NoError(f.t, err)
+		require.Equal(f.t, name, content.String())
+	}
 }
 
 // readFormatVersion asks the first executor, which must run the current build.
@@ -212,6 +235,10 @@ func testRollingUpgrade(t *testing.T, commit string) {
 	f.exerciseExecutors()
 	l.waitForRuns()
 	upgradeNode(f.Executors[1])
+	for _, gateway := range f.Gateways {
+		upgradeNode(gateway)
+	}
+	f.exerciseGateways()
 	f.addCell(commit, func() { upgradeNode(f.Executors[2]) })
 	l.checkResult()
 

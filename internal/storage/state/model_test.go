@@ -549,3 +549,22 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 	t.Log(outcomes)
 	require.Len(t, outcomes, 14, "some outcome never occurred")
 }
+
+// During an upgrade both builds apply the log, so a rule of version 5 must change nothing before it is active.
+func TestVersion4HasTheWritesOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	c := statetest.NewBesidePreviousRelease(t)
+	m := &model{Cluster: c, name: "w", random: rand.New(rand.NewPCG(0, 1)), contents: map[chunk.Hash][]byte{}, outcomes: map[string]int{}}
+	m.Configure(modelRetention, 24*time.Hour)
+	m.workspaceID, m.history = m.Create("w"), []*modelGeneration{{}, {supersededClock: -1}}
+	for range 400 {
+		m.runStep()
+	}
+	forkID := c.Fork("w", 0, "merged")
+	c.Accept(statetest.NewCommand(&pb.OpenMount{MountId: statetest.NewID(), Workspace: "w", MergedForkId: forkID, SupportedVersion: 5}))
+	source := &pb.CreationSource{WorkspaceId: id.NewWorkspace(1).Bytes(), Generation: 1, Name: "one/source", ClusterEpoch: []byte("epoch")}
+	c.Accept(statetest.NewCommand(&pb.StageDelta{StageId: statetest.NewID(), WorkspaceId: statetest.NewID(), Delta: statetest.NewDelta("a=1"), Source: source}))
+	c.Accept(statetest.NewCommand(&pb.CreateWorkspace{Name: "copy", WorkspaceId: statetest.NewID(), Source: source, IsFork: true}))
+	deleteWorkspace(c, "merged")
+	c.Advance(2 * modelRetention)
+}

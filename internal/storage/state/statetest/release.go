@@ -22,21 +22,23 @@ import (
 //go:embed testdata/driver.go
 var driverSource string
 
-// releaseMachine is the state machine of format.IntermediateRelease, in a child process with its own database.
+// releaseMachine is the state machine of an earlier release, in a child process with its own database.
 type releaseMachine struct {
 	encoder *gob.Encoder
 	decoder *gob.Decoder
+	// version is the newest format version of the release.
+	version format.StateVersion
 }
 
-func startReleaseMachine(t testing.TB) *releaseMachine {
+func startReleaseMachine(t testing.TB, commit string, version format.StateVersion) *releaseMachine {
 	integration.RequireTag(t) // Building the release needs a full clone, and half a minute on two cores.
-	command := exec.Command(releasebuild.BuildProgram(t, format.IntermediateRelease, driverSource))
+	command := exec.Command(releasebuild.BuildProgram(t, commit, driverSource))
 	command.Stderr = os.Stderr
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	require.NoError(t, errors.Join(inputErr, outputErr, command.Start()))
 	t.Cleanup(func() { require.NoError(t, errors.Join(input.Close(), command.Wait())) })
-	return &releaseMachine{gob.NewEncoder(input), gob.NewDecoder(output)}
+	return &releaseMachine{gob.NewEncoder(input), gob.NewDecoder(output), version}
 }
 
 // apply returns the entry's result, and its writes as the representation of a Pebble batch.
@@ -58,7 +60,15 @@ func (m *releaseMachine) apply(t testing.TB, index uint64, membership *pb.Member
 // At that version both builds apply each command, and must have equal errors and writes.
 func NewAtVersion1(t testing.TB) *Cluster {
 	c := newEmpty(t)
-	c.release = startReleaseMachine(t)
+	c.release = startReleaseMachine(t, format.IntermediateRelease, format.StateVersion3)
+	return c
+}
+
+// NewBesidePreviousRelease is NewAtVersion4. Until version 5, format.PreviousRelease applies each command too, and must have equal errors and writes.
+func NewBesidePreviousRelease(t testing.TB) *Cluster {
+	c := newEmpty(t)
+	c.release = startReleaseMachine(t, format.PreviousRelease, format.StateVersion4)
+	c.raiseFormatVersion(format.StateVersion4)
 	return c
 }
 
@@ -72,7 +82,7 @@ func NewAtVersion(t testing.TB, version format.StateVersion) *Cluster {
 // applyToBatch applies the entry at c.index with the builds that have the rules of the active version.
 func (c *Cluster) applyToBatch(batch *pebble.Batch, encoded []byte) *pb.Result {
 	command := &pb.Command{}
-	if c.release != nil && proto.Unmarshal(encoded, command) == nil && command.GetRaiseFormatVersion().GetVersion() > format.OldestStateVersion {
+	if c.release != nil && proto.Unmarshal(encoded, command) == nil && command.GetRaiseFormatVersion().GetVersion() > c.release.version {
 		c.release = nil
 	}
 	var expected *pb.Result
