@@ -114,6 +114,17 @@ func TestLaterForkMerges(t *testing.T) {
 			require.Equal(w.t, "1\n", w.readHead()["build/a"])
 			failMerge(w, fork, savePaths("out"), client.ErrConflict)
 		},
+		"omitted output that the source changed too": func(w, fork *workspace) {
+			w.setRules(client.PathRules{Regenerable: []string{"out/"}}).change("mkdir out; echo other > out/a")
+			fork.change("mkdir out; cp stamp out/a; echo 1 > note")
+			requireMerge(w, fork, plain)
+			fork.change("rm note") // The outputs are older than this deletion, so none is its target.
+			require.True(w.t, requireMerge(w, fork, plain).Changed)
+			fork.change("rm stamp")
+			failMerge(w, fork, text, client.ErrConflict)
+			fork.change("git restore stamp; git add out; git commit -qm Track")
+			failMerge(w, fork, union, client.ErrConflict)
+		},
 		"times": func(w, fork *workspace) {
 			fork.change("touch -d @1000000000 own")
 			requireMerge(w, fork, plain)

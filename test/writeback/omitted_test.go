@@ -88,3 +88,20 @@ func TestOmittedOutputs(t *testing.T) {
 		require.Equal(t, "?? other\n", runShell(t, w.mount(1, "").Path, "git status --short"))
 	})
 }
+
+func TestOmittedOutputsAreNoTargetsOfALaterDeletion(t *testing.T) {
+	testcluster.RequireIntegration(t)
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, Backend: testcluster.Copy})
+	w := newWorkspace(t, cluster, "echo 1 > note; echo 2 > data").setRules(client.PathRules{Regenerable: []string{"dist/"}})
+	deleted, moved := w.mount(0, "mkdir dist; echo 0 > dist/a"), w.mount(0, "mkdir dist; echo 0 > dist/a")
+	w.change("touch other")
+	deleted.commit(plain)
+	moved.commit(plain)
+	deleted.execute("rm note")
+	moved.execute("sed -i s/2/3/ data; mv data dist/a")
+	cluster.Executors[0].Kill() // The record of renames has a gap afterwards.
+	cluster.Executors[0].Restart()
+	require.True(t, deleted.commit(plain).Changed)
+	require.Contains(t, moved.failCommit(plain, client.ErrConflict).Message, "--omit .")
+}

@@ -110,7 +110,7 @@ func (c *commit) saveChanges(ctx context.Context) (response *pb.CommitResponse, 
 			return nil, err
 		}
 	}
-	if err := c.checkForkIsComplete(ctx); err != nil {
+	if err := c.checkForkIsComplete(); err != nil {
 		return nil, err
 	}
 	if err := c.resolveReplayedChanges(ctx); err != nil {
@@ -122,7 +122,7 @@ func (c *commit) saveChanges(ctx context.Context) (response *pb.CommitResponse, 
 	if err := c.checkMoves(ctx); err != nil {
 		return nil, err
 	}
-	defer func() { c.clearMoves(response) }()
+	defer func() { c.clearMoves(response); c.storeOmittedDigest(response) }()
 	c.recordMovedEntries()
 	c.gitGroups = c.findGitGroups()
 	c.optional = l.findOptionalChanges(capture, c.changes, c.moves)

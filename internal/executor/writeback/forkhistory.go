@@ -9,7 +9,7 @@ import (
 
 // A forkHistory gives the saved paths of a mount that has made all merges of a fork.
 //
-// A merge saves every change of the fork or is rejected, except that it can omit outputs. So merged is the common ancestor of each path
+// A merge saves every change of the fork or is rejected, except that it can omit outputs. So merged is the common ancestor of each other path
 // that a commit has changed since base. A path that none has changed has not been saved, whatever merged has.
 type forkHistory struct {
 	// base is the source generation, merged the fork at its mark, own the fork's head, and head that of the source.
@@ -72,6 +72,20 @@ func (h *forkHistory) removeUnsavedChanges(baseGeneration uint64) bool {
 	}
 	h.merged = h.merged.Apply(originals)
 	return len(originals) > 0
+}
+
+// removeContendedOutputs gives merged the base's entry at each file that mayBeOmitted accepts, and that differs from the head's. It returns their paths.
+// Another commit has changed those, so nothing shows whether a merge had saved them before.
+func (h *forkHistory) removeContendedOutputs(mayBeOmitted func(path string) bool) map[string]bool {
+	var originals []manifest.Entry
+	isRemoved := map[string]bool{}
+	for original, entry := range manifest.Diff(h.base, h.merged) {
+		if entry.Exists() && entry.Kind != manifest.Directory && mayBeOmitted(entry.Path) && !entry.HasSameContent(h.head.Get(entry.Path)) {
+			isRemoved[entry.Path], originals = true, append(originals, original)
+		}
+	}
+	h.merged = h.merged.Apply(originals)
+	return isRemoved
 }
 
 // hasOtherCommit reports whether the head has content that is neither the base's nor the fork's.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -68,8 +69,20 @@ func (w *Writer) OpenFork(ctx context.Context, source, fork PinnedTree, headGene
 	if state.LastGenerationId, err = p.state.readGenerationID(ctx, headGeneration); err != nil {
 		return nil, err
 	}
-	state.OmitsOutputs = history.removeUnsavedChanges(p.state.record.GetGeneration()) && history.hasOtherCommit()
-	return p, p.state.addSaved(history.listSavedPaths())
+	hasUnsavedChanges := history.removeUnsavedChanges(p.state.record.GetGeneration())
+	// The saved tree is still the source generation, so these are the changes that any of the merges may have omitted.
+	mark := snapshot.NewCapture(merged, nil, p.readChunk)
+	changes, _, err := p.state.findChanges(ctx, mark)
+	if err != nil {
+		return nil, err
+	}
+	p.hasUnknownAncestor = history.removeContendedOutputs(p.state.findOptionalChanges(mark, changes, nil).Contains)
+	state.OmitsOutputs = len(p.hasUnknownAncestor) > 0 || hasUnsavedChanges && history.hasOtherCommit()
+	if err := p.state.addSaved(history.listSavedPaths()); err != nil {
+		return nil, err
+	}
+	state.OmittedDigest = p.state.computeOmittedDigest(merged, p.state.outputs)
+	return p, p.state.outputs.GetError()
 }
 
 // assumeAllRead returns the reads of a fork, which has no record of what its runs have read. It is nil without globs.
@@ -104,7 +117,7 @@ func (p *Proposal) getForkMerge() *pb.ForkMerge {
 }
 
 // checkForkIsComplete rejects the merge of a fork that would leave out more than outputs. Its mark would cover the rest, as if that were saved.
-func (c *commit) checkForkIsComplete(ctx context.Context) error {
+func (c *commit) checkForkIsComplete() error {
 	if c.proposal.getForkMerge() == nil {
 		return nil
 	}
@@ -123,13 +136,7 @@ func (c *commit) checkForkIsComplete(ctx context.Context) error {
 		return apierror.New(apierror.InvalidArgument, "%s is not merged, because a fork is merged completely, and %q belongs to a private Git checkout: "+
 			"switch the fork back to the workspace's branch, or repeat the merge with --save for its .git directory", c.proposal.name, sortKeys(c.private.Reasons)[0])
 	}
-	reasons := map[string]string{}
-	for path, saved := range c.saved {
-		if entry := c.capture.Tree.Get(path); saved.diverged && entry.Kind == manifest.File && c.capture.Included.Contains(path) && c.outputs.IsRegenerable(entry) {
-			reasons[path] = "an earlier merge may have omitted this output, so its common ancestor is unknown"
-		}
-	}
-	return c.newStaleError(ctx, reasons, headTree{generation: c.state.GetLastGeneration()}, "Merge without --save for it, or save it with `snapws put`.")
+	return nil
 }
 
 // markUnchangedFork moves the mark after a merge that had nothing to write, so that the next one does not offer those changes again.

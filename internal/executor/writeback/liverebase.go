@@ -307,7 +307,7 @@ func (p *LivePlan) ListSavedPaths(newDirectoryIDs map[string]snapshot.DirectoryI
 func (l *CommitState) FinishLiveRebase(journal *pb.UpdateJournal) error {
 	failpoint.Reach("liverebase.step")
 	state := l.newState()
-	state.Rebased, state.OmitsOutputs = journal.GetBase(), false
+	state.Rebased, state.OmitsOutputs, state.OmittedDigest = journal.GetBase(), false, nil
 	durability := mountstore.Deferred
 	if len(journal.GetSteps()) == 0 && (len(journal.GetSavedPaths()) > 0 || state.Rebased.GetGeneration() != uint64(l.GetShownGeneration())) {
 		durability = mountstore.Synced

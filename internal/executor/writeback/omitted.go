@@ -1,14 +1,18 @@
 package writeback
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/snapshot/renames"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -27,15 +31,38 @@ func (l *CommitState) findOmittedOutputs(ctx context.Context, capture *snapshot.
 	if err != nil {
 		return nil, err
 	}
-	for change := range changes.All() {
-		if change.After.Kind != change.Before.Kind && l.outputs.IsSource(change.Before) {
-			if moves.HasUnknownTarget() {
-				return nil, nil // Any output may be that source, so the checks of moves must see them all.
-			}
-			break
+	if moves.HasUnknownTarget() && slices.ContainsFunc(changes, func(listed changeset.ListedChange) bool {
+		before, after := listed.GetEntries()
+		return after.Kind != before.Kind && l.outputs.IsSource(before)
+	}) {
+		if !bytes.Equal(l.state.GetOmittedDigest(), l.computeOmittedDigest(capture.Tree, l.outputs)) {
+			return nil, nil // Any output may be the deleted source, so the checks of moves must see them all.
 		}
+		moves = slices.DeleteFunc(moves, func(move renames.Move) bool { return move.Target == "" })
 	}
 	return l.findOptionalChanges(capture, changes, moves).Contains, nil
+}
+
+// computeOmittedDigest returns pb.CommitState.OmittedDigest for tree, to which outputs belongs.
+func (l *CommitState) computeOmittedDigest(tree manifest.Tree, outputs *changeset.Outputs) []byte {
+	return computeDifferenceDigest(l.savedTree, tree, func(entry manifest.Entry) bool {
+		return entry.Exists() && entry.Kind != manifest.Directory && outputs.IsRegenerable(entry)
+	})
+}
+
+// storeOmittedDigest follows a commit with response, which is nil after an error. It stores nothing while a source may have moved to an output.
+func (c *commit) storeOmittedDigest(response *pb.CommitResponse) {
+	if response == nil || response.GetReplayed() || !c.state.GetOmitsOutputs() || c.isTransient ||
+		c.capture.Selection != nil || c.isPartial() && c.moves.HasUnknownTarget() {
+		return
+	}
+	state := c.newState()
+	if state.OmittedDigest = c.computeOmittedDigest(c.capture.Tree, c.outputs); bytes.Equal(state.GetOmittedDigest(), c.state.GetOmittedDigest()) {
+		return
+	}
+	if err := c.update(mountstore.Update{State: state}, mountstore.Deferred); err != nil {
+		slog.Warn("the omitted outputs of a mount count as changed since its last commit", "directory", string(c.record.GetDirectory()), "error", err)
+	}
 }
 
 // removeOmittedOutputs removes the changes that isOmitted accepts, and lists the outermost ones. isOmitted may be nil.
@@ -70,7 +97,7 @@ func (l *CommitState) dropOmittedOutputs(
 }
 
 // convertReleasedOmissions takes the outputs that a release up to 6d97976 has omitted out of savedTree, which had them as diverged paths.
-// That release did not keep the entries that they replaced, so they get those of the mount's generation. Storage refuses a write that relies on a wrong one.
+// That release did not keep the entries that they replaced, so they get those of their base generations. A path stays diverged if that is gone.
 func (l *CommitState) convertReleasedOmissions(ctx context.Context) error {
 	shown := l.base
 	if l.GetRebased() != nil {
@@ -81,12 +108,24 @@ func (l *CommitState) convertReleasedOmissions(ctx context.Context) error {
 	}
 	outputs := l.newOutputs(ctx, snapshot.NewCapture(l.savedTree, nil, l.readSavedChunk), l.rules)
 	entriesByRoot := map[string][]manifest.Entry{}
-	roots := map[string]string{}
+	roots, trees := map[string]string{}, map[manifest.Generation]*manifest.Tree{l.GetShownGeneration(): new(shown.Tree())}
 	for _, path := range sortKeys(l.saved) {
-		entry, original := l.savedTree.Get(path), shown.Tree().Get(path)
-		if !l.saved[path].mayBeReleasedOmission || !outputs.IsRegenerableChange(changeset.Change{Before: original, After: entry}) {
+		entry, generation := l.savedTree.Get(path), l.getBaseGeneration(path)
+		if !l.saved[path].mayBeReleasedOmission || entry.Exists() && !outputs.IsRegenerable(entry) {
 			continue
 		}
+		if _, isRead := trees[generation]; !isRead {
+			tree, err := l.readTreeAt(ctx, l.getMinIndex(), uint64(generation))
+			if trees[generation] = &tree; apierror.HasCode(err, apierror.NotFound) {
+				trees[generation] = nil
+			} else if err != nil {
+				return err
+			}
+		}
+		if trees[generation] == nil {
+			continue
+		}
+		original := trees[generation].Get(path)
 		parent, _ := manifest.SplitPath(path)
 		roots[path] = cmp.Or(roots[parent], path)
 		entriesByRoot[roots[path]] = append(entriesByRoot[roots[path]], original)
@@ -95,7 +134,7 @@ func (l *CommitState) convertReleasedOmissions(ctx context.Context) error {
 	for _, root := range sortKeys(entriesByRoot) {
 		if entries := entriesByRoot[root]; l.savedTree.Apply(entries).ValidateSince(l.savedTree) == nil { // A later commit may have saved a path below them.
 			update.SavedPaths = slices.AppendSeq(update.SavedPaths, convertAll(slices.Values(entries), func(entry manifest.Entry) *pb.SavedPath {
-				return &pb.SavedPath{Entry: entry.ToProto()}
+				return &pb.SavedPath{Entry: entry.ToProto(), BaseGeneration: uint64(l.saved[entry.Path].baseGeneration)}
 			}))
 		}
 	}

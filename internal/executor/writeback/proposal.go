@@ -36,6 +36,8 @@ type Proposal struct {
 	hasInheritedKey bool
 	// forkMerge is nil for a checkpoint.
 	forkMerge *pb.ForkMerge
+	// hasUnknownAncestor has the outputs of a fork that its merges may have saved or omitted. They conflict unless they yield.
+	hasUnknownAncestor map[string]bool
 	// retainedChunks has the content of the diverged entries that ListChanges has returned.
 	retainedChunks map[chunk.Hash][]byte
 	// downloaded is nil until Merge.

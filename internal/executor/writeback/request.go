@@ -121,9 +121,14 @@ func (l *CommitState) KeepRequests(previous *CommitState, plan *RebasePlan) erro
 
 // computeChangesDigest identifies the differences of capture. It leaves out Git's indexes, which have two forms.
 func (l *CommitState) computeChangesDigest(capture *snapshot.Capture) []byte {
+	return computeDifferenceDigest(l.savedTree, capture.Tree, func(entry manifest.Entry) bool { return !gitindex.IsIndex(capture.Tree, entry) })
+}
+
+// computeDifferenceDigest identifies the entries of to that isIncluded accepts, and whose content from lacks.
+func computeDifferenceDigest(from, to manifest.Tree, isIncluded func(manifest.Entry) bool) []byte {
 	hash, buffer := sha256.New(), []byte(nil)
-	for before, after := range manifest.Diff(l.savedTree, capture.Tree) {
-		if before.HasSameContent(after) || gitindex.IsIndex(capture.Tree, after) {
+	for before, after := range manifest.Diff(from, to) {
+		if before.HasSameContent(after) || !isIncluded(after) {
 			continue
 		}
 		buffer = append(append(append(append(buffer[:0], after.Path...), 0), after.Target...), 0, byte(after.Kind))

@@ -269,6 +269,8 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 		case l.optional.Contains(path):
 			// Another commit came first, so storage would omit it.
 			m.Skipped = append(m.Skipped, &pb.SkippedPath{Path: []byte(path), Reason: reasonStaleRegenerable})
+		case l.proposal != nil && l.proposal.hasUnknownAncestor[path] && !l.optional.IsDisplaceable(path) && change.After.Exists():
+			m.Unresolved[path] = "an earlier merge may have omitted this output, so its common ancestor is unknown"
 		case !l.isStale(head, path):
 			m.Entries[path] = change.After
 		default:

@@ -130,13 +130,18 @@ func (l *CommitState) readHeadTree(ctx context.Context) (head headTree, _ error)
 		if head = (headTree{l.base.Tree(), current.GetHeadGeneration()}); head.generation == l.record.GetGeneration() {
 			return head, nil
 		}
-		pages, err := l.readChanges(ctx, &pb.ReadManifestRequest{
-			MinIndex: current.GetIndex(), WorkspaceId: l.workspaceID.Bytes(), FromGeneration: l.record.GetGeneration(), ToGeneration: head.generation,
-		})
-		if head.Tree = head.Apply(slices.Concat(pages...)); !apierror.HasCode(err, apierror.NotFound) {
+		if head.Tree, err = l.readTreeAt(ctx, current.GetIndex(), head.generation); !apierror.HasCode(err, apierror.NotFound) {
 			return head, err
 		}
 	}
+}
+
+// readTreeAt reads generation as a difference from the mount's, on a node that has minIndex.
+func (l *CommitState) readTreeAt(ctx context.Context, minIndex, generation uint64) (manifest.Tree, error) {
+	pages, err := l.readChanges(ctx, &pb.ReadManifestRequest{
+		MinIndex: minIndex, WorkspaceId: l.workspaceID.Bytes(), FromGeneration: l.record.GetGeneration(), ToGeneration: generation,
+	})
+	return l.base.Tree().Apply(slices.Concat(pages...)), err
 }
 
 // listUpstreamChanges yields what the mount last saved and what head has, for each path whose content another commit has changed.
