@@ -10,6 +10,6 @@ A hard link, a moved directory's files and its listing had the same fault.
 **Fix.** Once a commit has saved a file with other content at a path, or a moved directory, that path counts as read. A file that the run wrote already did.
 Finding the inodes at those paths would be exact, but the run can move them again between the capture and that lookup.
 
-**Not covered.** A move over a file with equal content is no change of content, and so is not noted.
+A move over a file with equal content was [fixed later](read-after-a-move-over-an-equal-file-is-not-tracked.md).
 
 **Test.** `TestReadIsTrackedAfterItsMoveIsCommitted`.

@@ -8,6 +8,6 @@
 
 **Fix.** A merge of some paths has a description of its own, which storage always compares. The repeat is `invalid_argument`.
 
-**Not covered.** After a `put` or a `merge --path` that changed nothing, the same key with another path is replayed with `changed: false`, in place of `invalid_argument`. Nothing is deleted.
+**Not covered.** After a `put` or a `merge --path` that changed nothing, the same key with another path is replayed with `changed: false`, in place of `invalid_argument`. Nothing is deleted. That was [fixed later](reused-key-of-an-unchanged-put-exits-0.md).
 
 **Test.** `TestProposals/EmptyPart`.
