@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
@@ -244,4 +245,46 @@ func TestEveryYieldedTimeIsListed(t *testing.T) {
 	r := w.mount(0, "touch -d @5 *")
 	w.change("seq 1050 | xargs truncate -s 1")
 	require.Len(t, r.commit(plain).Skipped, 1050)
+}
+
+func TestLosingCopyIsSupersededAlsoIfItsMergeConflicts(t *testing.T) {
+	testcluster.RequireIntegration(t)
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, Backend: testcluster.Copy})
+	w := newWorkspace(t, cluster, "echo start > log")
+	loser := w.mount(0, "echo own >> log")
+	winner := w.mountWith(1, client.MountOptions{Checkpoint: loser.createCheckpoint(client.CheckpointOptions{})})
+	w.change("echo other >> log")
+	cluster.Executors[0].HandleAt("commit.before-reservation", func(context.Context, string) error {
+		_, err := winner.client.Commit(t.Context(), winner.Path, union)
+		assert.NoError(t, err)
+		return nil
+	})
+	loser.failCommit(text, client.ErrSuperseded)
+}
+
+func TestRepeatOfAStagedCommitIsReplayedAtTheQuota(t *testing.T) {
+	testcluster.RequireIntegration(t)
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Copy})
+	api := cluster.Executors[0].Client
+	cluster.Create("tenant/notes", "")
+	options := client.CommitFilesOptions{BaseGeneration: 1, GenerationID: testcluster.GetGenerationID(t, api, "tenant/notes", 1)}
+	commitFiles := func(key string) (client.CommitResult, error) {
+		changes := make([]client.FileChange, 1100)
+		for index := range changes {
+			changes[index] = client.FileChange{Path: fmt.Sprint(key, index), Content: strings.NewReader(fmt.Sprint(key, index))}
+		}
+		options.RequestID = key
+		return api.CommitFiles(t.Context(), "tenant/notes", changes, options)
+	}
+	first, err := commitFiles("first")
+	require.NoError(t, err)
+	_, err = api.SetQuota(t.Context(), "tenant/", client.QuotaLimits{StoredBytes: new(int64(1))})
+	require.NoError(t, err)
+	_, err = commitFiles("second")
+	requireCode(t, err, client.ErrLimitExceeded)
+	repeat, err := commitFiles("first")
+	require.NoError(t, err)
+	require.Equal(t, []any{true, first.Generation}, []any{repeat.Replayed, repeat.Generation})
 }

@@ -9,16 +9,23 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// mergeFork starts again if another merge of the fork has moved its mark, which may have caused the failure.
 func (s *Service) mergeFork(ctx context.Context, request *pb.MergeRequest) (*pb.CommitResponse, error) {
-	fork, err := s.GetWorkspace(ctx, request.GetFork())
+	return repeatForkMerge(
+		func() (*pb.WorkspaceInfo, error) { return s.GetWorkspace(ctx, request.GetFork()) },
+		func(fork *pb.WorkspaceInfo) (*pb.CommitResponse, error) { return s.mergeForkOnce(ctx, request, fork) },
+	)
+}
+
+// repeatForkMerge starts again if another merge of the fork has moved its mark, which may have caused the failure.
+func repeatForkMerge(getFork func() (*pb.WorkspaceInfo, error), mergeOnce func(*pb.WorkspaceInfo) (*pb.CommitResponse, error)) (*pb.CommitResponse, error) {
+	fork, err := getFork()
 	for err == nil {
-		response, mergeErr := s.mergeForkOnce(ctx, request, fork)
+		response, mergeErr := mergeOnce(fork)
 		if mergeErr == nil || apierror.HasCode(mergeErr, apierror.OutcomeUnknown) {
 			return response, mergeErr
 		}
 		mark := fork.GetForkSource().GetMergedGeneration()
-		fork, err = s.GetWorkspace(ctx, request.GetFork())
+		fork, err = getFork()
 		// Only a moved mark makes the merge of a fork superseded, so the error of this read says why it is not repeated.
 		if fork.GetForkSource().GetMergedGeneration() <= mark && (err == nil || !apierror.HasCode(mergeErr, apierror.Superseded)) {
 			return nil, mergeErr

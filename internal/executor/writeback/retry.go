@@ -11,6 +11,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/merge"
 	"github.com/quillfern/snapws/internal/executor/upload"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -146,6 +147,7 @@ func (l *mergeLoop) reserveAndMerge(ctx context.Context) (*pb.CommitResponse, er
 			return nil, err
 		}
 	}
+	_ = failpoint.Inject(ctx, "commit.before-reservation") // A test only delays it.
 	paths := append(l.listGitReservations(), l.listPaths()...)
 	reservedCount := min(len(paths), MaxReservedPaths)
 	head, err := l.readHead(ctx, paths[reservedCount:])
