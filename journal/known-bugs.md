@@ -17,6 +17,8 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - An ended Python mount or `KeepRenewed` [still acts on the next mount at its path](bugs/block-exit-unmounted-a-successor.md) under an earlier release's executor. Under any, its lock can delay that mount's cleanup and expiry for a minute.
 - A majority that returns without its logs [continues without the override](bugs/empty-majority-is-not-fenced.md) (E5).
 - A file that was edited and then rotated is [dropped by `--theirs` without `--deletions`](bugs/choice-drops-a-rotated-file.md).
+- A rebase on a private branch [exits 3](../docs/git.md#private-checkouts) once the workspace's branch has a new commit.
+- A running commit takes about 1.8 kB of memory for each change, under no budget. [Four other costs of a request](request-budgets.md#what-is-not-bounded) have none either.
 - An executor that is paused or cut off while every storage node is replaced [needs a new `members.json`](bugs/executors-miss-a-quick-replacement.md) (E13).
 - A `--lazy` mount that starts [while the device server is paused](bugs/paused-device-server-stalls-mounts.md) can delay a download of its workspace.
 - After an executor's disk is lost, a mount point [denies access](bugs/mount-point-stays-closed.md) until the next mount there.
@@ -42,6 +44,7 @@ Mounts:
 Commits and checkpoints:
 
 - A rerun's commit is admitted on all of its paths, so it can cost the holder of another path a third execution (X20).
+- With `incremental` and no `outDir`, `tsc`'s `.tsbuildinfo` is omitted while its JavaScript is saved.
 - After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.
 - Kept copies whose unmount had timed out once kept their TTL.
 

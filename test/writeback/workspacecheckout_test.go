@@ -1,12 +1,14 @@
 package writeback
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -196,6 +198,12 @@ func TestBranchThatTracksAnUntrackedFileOfTheWorkspaceIsRestoredWithForce(t *tes
 		w := newAgentWorkspace(t, cluster, "")
 		w.change(startJob + "echo final > notes; git add -A; git commit -qm notes")
 		require.Equal(t, "base final", w.inspectHead("cat notes; git switch -q --force job; cat notes"))
+		expectedfailure.Run(t, "saved-branch-cannot-be-checked-out", `would be overwritten`, func() error {
+			if output := w.inspectHead("LC_ALL=C git switch -q job 2>&1 || true"); output != "" {
+				return errors.New(output)
+			}
+			return nil
+		})
 	})
 }
 
