@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/quillfern/snapws/internal/platform/cleanuptime"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -91,9 +93,13 @@ func (d *stallDetector) shouldAbandonCleanup() bool {
 
 // withGracePeriod returns a context that ends cleanupTimeout after ctx does, or after now if that is later.
 // It ends sooner, but not before probeInterval, if the executor is stalled or the grace period after a deadline has expired.
+// It also ends in time for the command line's --timeout, once its request has been sent.
 func withGracePeriod(ctx context.Context) (context.Context, context.CancelFunc) {
 	detector, _ := ctx.Value(stallDetectorKey{}).(*stallDetector)
 	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	isSent := make(chan struct{})
+	markSent := sync.OnceFunc(func() { close(isSent) })
+	extended = httptrace.WithClientTrace(extended, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { markSent() }})
 	stop := context.AfterFunc(ctx, func() {
 		defer cancel()
 		detector.shouldAbandonCleanup() // It starts the grace period.
@@ -103,7 +109,14 @@ func withGracePeriod(ctx context.Context) (context.Context, context.CancelFunc) 
 			}
 		}
 	})
-	return extended, func() { stop(); cancel() }
+	stopLimit := context.AfterFunc(ctx, func() {
+		select {
+		case <-isSent:
+			time.AfterFunc(cleanuptime.LimitWait(ctx, cleanupTimeout), cancel)
+		case <-extended.Done():
+		}
+	})
+	return extended, func() { stop(); stopLimit(); cancel() }
 }
 
 // withCleanupTimeout is withGracePeriod for a call that cleanupTimeout bounds also while ctx has not ended.

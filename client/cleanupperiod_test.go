@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net/http/httptrace"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/platform/cleanuptime"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -22,6 +24,9 @@ type slowExecutor struct {
 }
 
 func (e slowExecutor) waitForReply(ctx context.Context, delay time.Duration) error {
+	if trace := httptrace.ContextClientTrace(ctx); trace != nil && trace.WroteRequest != nil {
+		trace.WroteRequest(httptrace.WroteRequestInfo{})
+	}
 	if e.isPaused {
 		delay = time.Hour
 	}
@@ -151,6 +156,39 @@ func TestCleanupCallsShareOneGracePeriod(t *testing.T) {
 		checkOverrun(mountingExecutor{executor}, 2, func(ctx context.Context, c *Client) {
 			assert.ErrorIs(t, callRun(ctx, c), context.DeadlineExceeded)
 		})
+	}
+}
+
+func TestCleanupEndsWithinTheTimeoutOfACommand(t *testing.T) {
+	directory := t.TempDir()
+	callRun := func(ctx context.Context, c *Client) {
+		result, err := c.Run(ctx, "ws", RunOptions{ScratchDirectory: directory, DiscardOnFailure: true}, func(ctx context.Context, _ Mount) error {
+			<-ctx.Done()
+			time.Sleep(cleanuptime.LimitWait(ctx, 5*time.Second)) // The command ignores SIGTERM.
+			return ctx.Err()
+		})
+		assert.NotEmpty(t, result.KeptPath)
+		assert.ErrorContains(t, err, result.KeptPath)
+	}
+	callCommit := func(ctx context.Context, c *Client) {
+		_, err := c.Commit(ctx, directory, CommitOptions{})
+		assert.NoError(t, err)
+	}
+	for _, timeout := range []time.Duration{time.Second, 30 * time.Second, time.Hour - time.Minute} {
+		for _, executor := range []slowExecutor{{extraDelay: time.Hour}, {isPaused: true}} {
+			for _, service := range []pbconnect.ExecutorServiceClient{executor, mountingExecutor{executor}} {
+				for _, call := range []func(context.Context, *Client){callRun, callCommit} {
+					synctest.Test(t, func(t *testing.T) {
+						ctx, cancel := cleanuptime.WithTimeout(t.Context(), timeout, 10*time.Second)
+						defer cancel()
+						start := time.Now()
+						call(ctx, &Client{service: service})
+						assert.LessOrEqual(t, time.Since(start), timeout, "%#v", service)
+						time.Sleep(time.Minute) // The probes end.
+					})
+				}
+			}
+		}
 	}
 }
 

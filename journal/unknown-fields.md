@@ -36,3 +36,13 @@ Python sends only JSON, which every release decodes strictly. It reports the ref
 TypeScript could have copied the Go client: both tables, the hints, `CheckFields` and the probe of the release. It sends JSON instead, which needs none of them and is atomic, also behind gateways of two releases.
 JSON would put file content in base64, so the six calls with bulk data stay binary while they set only fields on a short list. Any other field makes the call JSON, so forgetting the list costs only speed.
 That replaced three checks after the call, and the generation 2^64-1 of a checkpoint's read. The price is that the hint `prefers_on_demand` is refused by 53cc2b5.
+
+Medians in ms against 6d97976's clients, in three alternating rounds on one executor of this release. The machine's load was above 100, so only a large difference would show. None did.
+
+| client | put of a few bytes | put of 32 MiB | warm run |
+| --- | --- | --- | --- |
+| TypeScript | 8 to 17, before 9 to 14 | 204 to 321, before 143 to 445 | 32 to 66, before 45 to 63 |
+| Python | 8 to 11, before 11 to 15 | 938 to 1,117, before 1,072 to 1,279 | 35 to 56, before 45 to 60 |
+| command line | 36 to 42, before 30 to 42 | 240 to 371, before 243 to 290 | 80 to 200, before 60 to 96 |
+
+Alternating the command line's runs one by one, 80 each, gave 66 ms against 69, and 30 ms of processor time against 31.

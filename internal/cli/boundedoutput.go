@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/platform/cleanuptime"
 )
 
 // A boundedOutput writes a result or an error, and gives up on a reader that blocks it after --timeout or a termination signal.
@@ -37,15 +38,20 @@ func (o *boundedOutput) Write(data []byte) (int, error) {
 			}
 			return len(data), nil
 		case <-isEnded:
-			isEnded, isDue = nil, time.Tick(blockedOutputTimeout)
+			isEnded, isDue = nil, time.Tick(cleanuptime.LimitWait(o.ctx, blockedOutputTimeout))
 		case <-isDue:
-			// On a loaded machine the write may not have started yet, so only a full file ends the wait.
-			if count, err := unix.Poll([]unix.PollFd{{Fd: int32(o.file.Fd()), Events: unix.POLLOUT}}, 0); count == 0 && err == nil {
+			if o.isFull() {
 				o.isAbandoned.Store(true)
 				return 0, newBlockedOutputError(o.ctx)
 			}
 		}
 	}
+}
+
+// isFull tells a blocked write from one that has not started yet on a loaded machine.
+func (o *boundedOutput) isFull() bool {
+	count, err := unix.Poll([]unix.PollFd{{Fd: int32(o.file.Fd()), Events: unix.POLLOUT}}, 0)
+	return count == 0 && err == nil
 }
 
 func newBlockedOutputError(ctx context.Context) error {

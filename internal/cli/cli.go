@@ -14,7 +14,14 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/pool"
+	"github.com/quillfern/snapws/internal/platform/cleanuptime"
 	"github.com/quillfern/snapws/internal/runner"
+)
+
+// These bound the part of --timeout that is reserved for the clean-up. That of a run also ends its processes.
+const (
+	maxCleanupReserve    = 2 * time.Second
+	maxRunCleanupReserve = 10 * time.Second
 )
 
 // app holds the global flags and the output state of one invocation.
@@ -90,7 +97,7 @@ Exit codes: 0 done; 1 failed; 2 usage; 3 conflict; 75 not applied, retry;
 	flags.BoolVar(&a.json, "json", false, "print one JSON object on standard output, for errors too")
 	flags.StringVar(&a.socket, "socket", "", "`path` of the executor's socket (default $SNAPWS_SOCKET, else the development cluster's, else "+systemSocket+")")
 	addNameFlag(flags, &a.endpoint, "endpoint", "`URL` of a gateway, in place of a socket (default $SNAPWS_ENDPOINT); see also $SNAPWS_TOKEN and $SNAPWS_CA_FILE")
-	flags.DurationVar(&a.timeout, "timeout", 0, "bound on the command, retries included; it then exits 75 or 76")
+	flags.DurationVar(&a.timeout, "timeout", 0, "bound on the command, retries and clean-up included; it then exits 75 or 76")
 
 	isNamedAdded := false
 	addGroup := func(title string, constructors ...func() *cobra.Command) {
@@ -177,7 +184,11 @@ func (a *app) newCommand(usage, description, example string, run func(ctx contex
 			a.accepted = true
 			ctx := command.Context()
 			if a.timeout > 0 {
-				ctx, a.cancelTimeout = context.WithTimeout(ctx, a.timeout)
+				maxReserve := maxCleanupReserve
+				if command.Name() == "run" {
+					maxReserve = maxRunCleanupReserve
+				}
+				ctx, a.cancelTimeout = cleanuptime.WithTimeout(ctx, a.timeout, maxReserve)
 			}
 			a.stdout.ctx, a.stderr.ctx = ctx, ctx
 			return run(ctx, arguments)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/platform/cleanuptime"
 )
 
 // producerStopTimeout is the time between SIGTERM and SIGKILL for the command of a failed put.
@@ -77,8 +78,11 @@ It creates missing directories, and keeps a file's mode.`,
 func startProducer(ctx context.Context, arguments []string) (output io.Reader, stop func(), _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	producer := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	producer.Stdin, producer.Stderr, producer.WaitDelay = os.Stdin, os.Stderr, producerStopTimeout
-	producer.Cancel = func() error { return producer.Process.Signal(syscall.SIGTERM) }
+	producer.Stdin, producer.Stderr = os.Stdin, os.Stderr
+	producer.Cancel = func() error {
+		time.AfterFunc(cleanuptime.LimitWait(ctx, producerStopTimeout), func() { _ = producer.Process.Kill() }) // It may have exited.
+		return producer.Process.Signal(syscall.SIGTERM)
+	}
 	pipe, err := producer.StdoutPipe()
 	if err == nil {
 		err = producer.Start()

@@ -142,7 +142,7 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 		case err != nil:
 			return err
 		case errors.Is(ctx.Err(), context.DeadlineExceeded):
-			return apierror.New(apierror.Unavailable, "the command exceeded --timeout %s, so run made no commit", a.timeout)
+			return apierror.New(apierror.Unavailable, "the command exceeded --timeout %s, less the time for the clean-up, so run made no commit", a.timeout)
 		case interrupt != nil:
 			return apierror.New(apierror.CommandFailed, "%w, so run made no commit", interrupt)
 		case exitCode != 0:

@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"time"
+
+	"github.com/quillfern/snapws/internal/platform/cleanuptime"
 )
 
 // blockedOutputTimeout is how long a stream may take to notice the end of its context.
@@ -17,10 +19,16 @@ func (a *app) runStream(ctx context.Context, write func() error) error {
 		return err
 	case <-ctx.Done():
 	}
-	select {
-	case err := <-result:
-		return err
-	case <-time.After(blockedOutputTimeout):
+	for ticks, isLate := time.Tick(cleanuptime.LimitWait(ctx, blockedOutputTimeout)), time.After(blockedOutputTimeout); ; {
+		select {
+		case err := <-result:
+			return err
+		case <-ticks:
+			if !a.stdout.isFull() {
+				continue
+			}
+		case <-isLate:
+		}
 		a.json = false // The error would wait for standard output too.
 		return newBlockedOutputError(ctx)
 	}

@@ -21,10 +21,11 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/executor/cgroup"
+	"github.com/quillfern/snapws/internal/platform/cleanuptime"
 )
 
 const (
-	// killDelay is the time between the first signal and SIGKILL.
+	// killDelay is the time between the first signal and SIGKILL, unless the command's timeout ends sooner.
 	killDelay = 5 * time.Second
 	// killInterval repeats SIGKILL for processes that were forked meanwhile.
 	killInterval = 50 * time.Millisecond
@@ -132,7 +133,7 @@ func Run(ctx context.Context, spec Spec) (int, error) {
 			interrupt := Interrupt{syscall.SIGTERM}
 			errors.As(context.Cause(ctx), &interrupt)
 			signalDescendants(interrupt.Signal)
-			done, killTimer = nil, time.After(killDelay)
+			done, killTimer = nil, time.After(cleanuptime.LimitWait(ctx, killDelay))
 		case <-killTimer:
 			signalDescendants(syscall.SIGKILL)
 			killTimer = time.After(killInterval)

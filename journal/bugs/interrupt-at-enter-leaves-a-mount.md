@@ -10,3 +10,8 @@
 ## Review
 
 A model that did not write the code checked the argument. **It holds, and the attempt was real.** The instructions between a call and the `with` statement belong to the caller, so no handler of a library covers them. The mount keeps its files, and `mounts` lists it.
+
+## Considered since, not built
+
+A generator that is suspended inside a `try` has a handler at its first instruction, and a built-in descriptor could make its `__next__` the `__enter__` method.
+That leaves `__exit__`, whose three arguments no generator method takes, and `ExitStack`, which calls the method through the class.
