@@ -108,7 +108,9 @@ func TestHooksAreSavedWithTheSettingThatNamesThem(t *testing.T) {
 
 func TestGitCommandThatDropsSharedFilesIsRefused(t *testing.T) {
 	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		w := newAgentWorkspace(t, cluster, "")
+		w := newAgentWorkspace(t, cluster, "git branch old; echo later > memory/later.md; git add memory; git commit -qm later")
+		require.Contains(t, w.mount(0, "git switch -qc job old").failCommit(plain, client.ErrInvalidArgument).Message, `--save "memory/later.md"`)
+		w.change("git rm -q memory/later.md; git commit -qm removed")
 		w.change("git switch -qc first; echo first | tee memory/new.md >> memory/log.md; git commit -qm first memory/log.md")
 		for script, path := range map[string]string{
 			"git switch -qc job; echo job >> memory/log.md; git commit -qam job; git switch -q -": "memory/log.md",

@@ -18,8 +18,9 @@ type workTree struct {
 	prefix, gitDirectory           string
 	savedRepository, ownRepository *gitrepo.Repository
 	indexes                        map[*gitrepo.Repository]gitindex.Entries
-	// movedTrees are those of the branches of isOnMovedBranch. It is nil before the first call.
-	movedTrees [][]byte
+	// checkouts caches the result of ListCheckoutsSince.
+	checkouts        [][2][]byte
+	hasReadCheckouts bool
 }
 
 // CheckGitChanges refuses a commit through which a run's Git commands would revert files of the workspace. input.Changes are those that it saves.
@@ -134,7 +135,7 @@ func (w *workTree) checkSharedFile(ctx context.Context, c Change) error {
 		if isCheckedOut, err := gitrepo.MatchesBlob(ctx, w.Own, c.After, entry); !isCheckedOut {
 			return err
 		}
-	} else if c.After.Exists() || !w.isOnMovedBranch(path) {
+	} else if c.After.Exists() || !w.isRemovedByCheckout(path) {
 		return nil
 	}
 	if wasCommitted, err := w.matchesSavedIndex(ctx, c.Before); wasCommitted && !w.hasOtherHead() || err != nil {
@@ -154,16 +155,11 @@ func (w *workTree) matchesSavedIndex(ctx context.Context, file manifest.Entry) (
 	return gitrepo.MatchesBlob(ctx, w.Saved, file, entry)
 }
 
-// isOnMovedBranch reports whether a branch that the run moved and left has path. Leaving it deletes the file.
-func (w *workTree) isOnMovedBranch(path string) bool {
-	r := w.ownRepository
-	if w.movedTrees == nil {
-		w.movedTrees = [][]byte{}
-		for ref := range w.Own.Tree.Descendants(w.gitDirectory + "/refs/heads") {
-			if name := ref.Path[len(w.gitDirectory)+1:]; ref.Kind == manifest.File && !ref.HasSameContent(w.Saved.Tree.Get(ref.Path)) && name != r.ReadBranch() {
-				w.movedTrees = append(w.movedTrees, r.ReadCommitTree(r.ReadRef(name)))
-			}
-		}
+// isRemovedByCheckout reports whether the run has moved HEAD from a commit that has path to one that lacks it, without making that commit.
+func (w *workTree) isRemovedByCheckout(path string) bool {
+	r, name := w.ownRepository, path[len(w.prefix):]
+	if !w.hasReadCheckouts {
+		w.checkouts, w.hasReadCheckouts = r.ListCheckoutsSince(w.savedRepository), true
 	}
-	return slices.ContainsFunc(w.movedTrees, func(treeID []byte) bool { return r.HasPath(treeID, path[len(w.prefix):]) })
+	return slices.ContainsFunc(w.checkouts, func(trees [2][]byte) bool { return r.HasPath(trees[0], name) && !r.HasPath(trees[1], name) })
 }

@@ -85,6 +85,20 @@ func (r *Repository) ReadCommitTree(commitID []byte) []byte {
 	return parseObjectID(strings.TrimPrefix(string(header), "tree "))
 }
 
+// ListCheckoutsSince returns the trees before and after each checkout or reset that the reflog of HEAD has gained since previous.
+func (r *Repository) ListCheckoutsSince(previous *Repository) (trees [][2][]byte) {
+	reflog, _ := r.ReadFile("logs/HEAD")
+	previousReflog, _ := previous.ReadFile("logs/HEAD")
+	for line := range strings.Lines(strings.TrimPrefix(reflog, previousReflog)) {
+		header, message, _ := strings.Cut(line, "\t")
+		command, _, _ := strings.Cut(message, ":")
+		if fields := strings.Fields(header); len(fields) > 1 && (command == "checkout" || command == "reset" || strings.HasSuffix(command, "(start)")) {
+			trees = append(trees, [2][]byte{r.ReadCommitTree(parseObjectID(fields[0])), r.ReadCommitTree(parseObjectID(fields[1]))})
+		}
+	}
+	return trees
+}
+
 func parseObjectID(text string) []byte {
 	objectID, err := hex.DecodeString(text)
 	if err != nil || len(objectID) != sha1.Size && len(objectID) != sha256.Size {
