@@ -19,6 +19,7 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - A file that was edited and then rotated is [dropped by `--theirs` without `--deletions`](bugs/choice-drops-a-rotated-file.md).
 - A rebase on a private branch [exits 3](../docs/git.md#private-checkouts) once the workspace's branch has a new commit.
 - A running commit takes about 1.8 kB of memory for each change, under no budget. [Four other costs of a request](request-budgets.md#what-is-not-bounded) have none either.
+- `check` [passes a named path that was changed and changed back](bugs/check-passes-a-directory-conflict.md), which `--require-unchanged` refuses.
 - An executor that is paused or cut off while every storage node is replaced [needs a new `members.json`](bugs/executors-miss-a-quick-replacement.md) (E13).
 - A `--lazy` mount that starts [while the device server is paused](bugs/paused-device-server-stalls-mounts.md) can delay a download of its workspace.
 - After an executor's disk is lost, a mount point [denies access](bugs/mount-point-stays-closed.md) until the next mount there.

@@ -43,7 +43,8 @@ CMD gets SNAPWS_WORKSPACE, SNAPWS_GENERATION and its mount socket as SNAPWS_SOCK
 Where it can, run gives CMD a cgroup of its own, which "snapws rebase . --live" needs.
 
 CMD sees the snapshot at `+runner.DefaultAt+`. Unless it is root, it cannot
-reach the executor's socket or other runs. That takes CAP_SYS_ADMIN or user namespaces.`,
+reach the executor's socket, or other runs at the paths that snapws chooses.
+That takes CAP_SYS_ADMIN or user namespaces.`,
 		`snapws run notes -- make docs
 snapws run notes --merge union -- sh -c 'echo done >> log.txt'
 snapws run notes --at /workspace --owner 1000:1000 --retries 3 -- ./agent`,

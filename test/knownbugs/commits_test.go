@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/expectedfailure"
@@ -68,24 +69,102 @@ func TestMergeOfATemplateDuplicatesAKey(t *testing.T) {
 	})
 }
 
+// mountWithExactTracking mounts the workspace ws at directory, and skips the test if the kernel cannot report its reads.
+func (f *fixture) mountWithExactTracking(directory, glob string) {
+	f.t.Helper()
+	mount, err := f.client.Mount(f.t.Context(), "ws", directory, client.MountOptions{TrackReads: []string{glob}})
+	require.NoError(f.t, err)
+	if mount.ReadTracking == "all" {
+		f.t.Skip("this kernel has no exact read tracking")
+	}
+	require.Equal(f.t, "exact", mount.ReadTracking)
+}
+
 func TestReadThroughAnAbsoluteLinkToTheRootIsNotTracked(t *testing.T) {
 	f := startFixture(t, testcluster.Config{Backend: testcluster.Overlay})
 	source, directory := f.NewDirectory(), f.NewPath()
 	f.writeFile(source, "limit", "500")
 	require.NoError(t, os.Symlink(directory, filepath.Join(source, "policy")))
 	f.Create("ws", source)
-	_, err := f.client.Mount(t.Context(), "ws", directory, client.MountOptions{TrackReads: []string{"/policy"}})
-	require.NoError(t, err)
-	mounts, err := f.client.ListMounts(t.Context())
-	require.NoError(t, err)
-	if mounts[0].ReadTracking != "exact" {
-		t.Skipf("read tracking is %q on this kernel", mounts[0].ReadTracking)
-	}
+	f.mountWithExactTracking(directory, "/policy")
 	f.writeFile(directory, "refund", f.readFile(directory, "policy", "limit"))
 	f.commitFile("limit", "50")
 	expectedfailure.Run(t, "link-to-the-root-is-not-tracked", `^the commit was saved`, func() error {
 		if f.tryCommit(directory, client.CommitOptions{}) {
 			return errors.New("the commit was saved after a stale read of policy/limit")
+		}
+		return nil
+	})
+}
+
+func TestReadThroughARemovedLinkIsNotTracked(t *testing.T) {
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Overlay})
+	f.createWorkspace("ws", map[string]string{"versions/limit": "500"})
+	directory := f.NewPath()
+	f.mountWithExactTracking(directory, "/policy")
+	f.executor.Pause() // It must not scan the mount while the link exists.
+	testcluster.RunTool(t, "sh", "-ec", `cd "$0"; ln -s versions policy; cat policy/limit > refund; rm policy`, directory)
+	f.executor.Resume()
+	f.commitFile("versions/limit", "50")
+	expectedfailure.Run(t, "link-to-the-root-is-not-tracked", `^the commit was saved`, func() error {
+		if f.tryCommit(directory, client.CommitOptions{}) {
+			return errors.New("the commit was saved after a stale read of policy/limit")
+		}
+		return nil
+	})
+}
+
+func TestTooManyReplacedDirectoriesInTheRootRefuseACommit(t *testing.T) {
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Overlay})
+	source := f.NewDirectory()
+	testcluster.RunTool(t, "sh", "-ec", `cd "$0"; mkdir $(seq 8193); touch $(seq -f %g/old 8193)`, source)
+	f.Create("ws", source)
+	directory := f.mountWorkspace("ws")
+	testcluster.RunTool(t, "sh", "-ec", `cd "$0"; rm -r ./*; mkdir $(seq 8193)`, directory)
+	expectedfailure.Run(t, "replaced-directories-refuse-a-commit", `the number of preconditions is 8193`, func() error {
+		_, err := f.client.Commit(t.Context(), directory, client.CommitOptions{})
+		return err
+	})
+	require.True(t, f.tryCommit(directory, client.CommitOptions{Paths: []string{"1"}}))
+	f.commitMount(directory)
+}
+
+func TestRestOfAPartlyMergedProposalIsSuperseded(t *testing.T) {
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
+	f.Create("ws", "")
+	directory := f.mountWorkspace("ws")
+	f.writeFile(directory, "first", "1")
+	f.writeFile(directory, "second", "2")
+	proposal, err := f.client.Checkpoint(t.Context(), directory, client.CheckpointOptions{Propose: true})
+	require.NoError(t, err)
+	mergeProposal := func(options client.CommitOptions) error {
+		_, err := f.client.Merge(t.Context(), "ws", client.MergeOptions{Checkpoint: proposal.ID, Commit: options})
+		return err
+	}
+	require.NoError(t, mergeProposal(client.CommitOptions{Paths: []string{"first"}}))
+	expectedfailure.Run(t, "rest-of-a-partly-merged-proposal-is-superseded", `^superseded: `, func() error {
+		if err := mergeProposal(client.CommitOptions{Paths: []string{"second"}}); err != nil {
+			return fmt.Errorf("%w: %w", client.GetCode(err), err)
+		}
+		return nil
+	})
+	require.NoError(t, mergeProposal(client.CommitOptions{Paths: []string{"second"}, AcceptSuperseded: true}))
+}
+
+func TestRepeatOfAnImportListsNoSkippedPath(t *testing.T) {
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
+	source := f.NewDirectory()
+	require.NoError(t, unix.Mkfifo(filepath.Join(source, "pipe"), 0o644))
+	archive := testcluster.RunTool(t, "tar", "-c", "-C", source, "pipe")
+	countSkippedPaths := func() int {
+		result, err := f.client.Create(t.Context(), "ws", client.CreateOptions{FromTar: strings.NewReader(archive), RequestID: "import"})
+		require.NoError(t, err)
+		return len(result.Skipped)
+	}
+	require.Equal(t, 1, countSkippedPaths())
+	expectedfailure.Run(t, "repeat-hides-the-unsaved-paths", `^the repeat lists 0 `, func() error {
+		if skippedCount := countSkippedPaths(); skippedCount != 1 {
+			return fmt.Errorf("the repeat lists %d skipped paths, expected 1", skippedCount)
 		}
 		return nil
 	})

@@ -17,9 +17,10 @@ func TestOverrideUndoesARevocation(t *testing.T) {
 	f := startFixture(t, testcluster.Config{StorageCount: 3, ExecutorCount: 2, Backend: testcluster.Copy})
 	f.Create("ws", "")
 	survivor, revoked := f.Storage[0], f.Executors[1]
-	testcluster.WaitUntil(t, "the survivor has applied the creation", func() bool {
-		return survivor.ReadMetric("snapws_raft_applied_index") >= f.WaitForLeader().ReadMetric("snapws_raft_applied_index")
-	})
+	const metric = "snapws_consensus_applied_index"
+	appliedIndex := f.WaitForLeader().ReadMetric(metric)
+	require.Positive(t, appliedIndex)
+	testcluster.WaitUntil(t, "the survivor has applied the creation", func() bool { return survivor.ReadMetric(metric) >= appliedIndex })
 	revoked.Stop()
 	survivor.Stop()
 	_, exitCode := f.RunCLI(f.executor, "cluster", "revoke", revoked.Name, "--identity-dir", f.Storage[1].IdentityDirectory)
