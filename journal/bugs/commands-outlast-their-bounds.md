@@ -1,6 +1,6 @@
 # A command outlasts `--timeout` or SIGTERM
 
-- **Status:** partly fixed.
+- **Status:** fixed for the command line, and open for the libraries.
 - **Found by:** an independent tester (a model).
 - **Fixed:** `export`, `cat`, `diff --patch` and `watch` ignored `--timeout` and SIGTERM while their reader was stalled. They now leave the blocked write behind after 1 s
   (`TestExportEndsOnSIGTERMWhileItsReaderIsStalled`). `run` sent no signal to a child that `hidepid` hides, and now also reads its threads' lists of children (`unprivileged.txtar`).
@@ -21,5 +21,5 @@
   - A stalled import [kept a stopped executor](stalled-import-kept-a-stopped-executor.md).
 - **Cost:** One more process for a run that has children at its start. A result that a slow reader has not taken by the timeout is cut off.
   A clean-up that exceeds its limit after the deadline gives exit 76 in place of 75, or a `kept_path` that the executor then removes. An executor of an earlier release can keep that mount. Not measured.
-- **Open:** The clean-up still follows the deadline, as do the 5 s between a run's SIGTERM and SIGKILL. Taking that time from the timeout would fail runs that end just within theirs.
-  `TestCleanupOutlastsTheDeadline` in `test/knownbugs` shows the first, as an expected failure.
+- **Fixed last:** The clean-up followed the deadline, as did the 5 s between a run's SIGTERM and SIGKILL. [Both now fit into `--timeout`](../cleanup-within-the-timeout.md) (`TestCleanupEndsWithinTheTimeoutOfACommand`).
+- **Open:** The clean-up of a library call still follows its deadline, as does that of `backup create` and `dev up`. `TestCleanupOutlastsTheDeadline` in `test/knownbugs` shows the first, as an expected failure.

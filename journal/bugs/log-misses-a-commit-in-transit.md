@@ -1,6 +1,6 @@
 # `log` lacks a commit that is applied later
 
-- **Status:** a limit of every read. The documented way to ask is final.
+- **Status:** closed: the claim that `log` is final (C21) was wrong, and is withdrawn. The documented way to ask is final.
 - **Found by:** the developer (a model) who fixed the related bug.
 - **Trigger:** Its executor died while the request was still in the network, or returns and is told to commit again.
 - **Cause:** A read of the log does not use up the key (C21).
@@ -10,7 +10,7 @@
   A rerun with the same key needs no question.
 - **Considered, not built:** For a request in transit alone, the leader could make each keyed commit that was issued before the last read of the log prove that its sender lives.
   That would send every `log` to the leader, and a commit that waited for its turn would lose it. The returned executor would remain.
-- **Test:** `TestLogLacksAPendingCommitThatIsAppliedLater` in `test/knownbugs`, as an expected failure. `TestRunWithTheKeyOfAPendingCommitGivesAFinalAnswer` in `test/writeback` has the final answer.
+- **Test:** `TestRunWithTheKeyOfAPendingCommitGivesAFinalAnswer` in `test/writeback` has the final answer.
 
 ## Review
 
