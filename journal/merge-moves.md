@@ -8,6 +8,8 @@ Each of five fixes left a history with the same trees and another right answer. 
 
 ## Rules
 
+[A later decision](move-targets.md) makes every deletion on both sides conflict. The first rule below now matters only for a commit of some paths.
+
 | rule | rejected alternative | cost |
 | --- | --- | --- |
 | A non-empty file that both sides deleted conflicts if any content is merged. A commit of some paths counts the unselected half too. | The [rename record](rename-record.md) shows only this side's moves, and none made by `sed … a > x; rm a`. | The same move with one edit conflicts, and [an unrelated union](bugs/common-deletion-blocks-a-union.md) needs a rebase. |

@@ -6,6 +6,8 @@ Exclude and regenerable rules leave files out of a commit. If a run moves a save
 Six files with 877 lines inferred such moves from inodes, access times, names and shared lines, and saved the targets. That missed moves, and it saved secrets:
 with `.env` excluded, `mv .env.example .env; echo TOKEN=x > .env` was committed. Exact evidence does not help, because that is a move.
 
+[A later decision](move-targets.md) adds copies of a deleted file as evidence, and checks all targets in one place.
+
 ## Exclude rules
 
 A new excluded path is never saved, and a recorded move to one refuses the commit. `--save` and `--omit` decide.
