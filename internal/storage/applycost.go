@@ -18,6 +18,8 @@ const (
 	maxNamespaceApplyCost = 32 << 10
 	// The slots of package admission bound the commands up to maxUncountedApplyCost.
 	maxUncountedApplyCost = 256
+	// The log carries inline content to each follower, which counts one for each inlineBytesPerCost. A budget is then one window of Raft.
+	inlineBytesPerCost = 64
 	// maxProbedSteps bounds the trial of a commit's globs and listings. If it does not end, the commit counts as the whole of its namespace's budget.
 	maxProbedSteps = 2048
 )
@@ -34,6 +36,9 @@ func estimateApplyCost(command *pb.Command) int {
 		ancestors.AddPath(string(change.GetEntry().GetPath()))
 	}
 	cost := len(changes) + ancestors.GetCount() + len(commit.GetPreconditions())
+	for _, inline := range state.GetDelta(command).GetInlineChunks() {
+		cost += len(inline.GetData()) / inlineBytesPerCost
+	}
 	if len(commit.GetPayload().GetStageId()) > 0 {
 		cost += manifest.MaxBatchChanges
 	}

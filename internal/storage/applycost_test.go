@@ -59,4 +59,8 @@ func TestNamespaceHasBoundedApplyCostInTheLog(t *testing.T) {
 		admit(batch)
 	}
 	requireFull(batch)
+
+	large := newCommit("other/1", "", "large=")
+	large.GetCommit().GetPayload().GetDelta().InlineChunks = []*pb.InlineChunk{{Data: make([]byte, manifest.MaxInlineBytes)}}
+	require.Greater(t, estimateApplyCost(large), manifest.MaxInlineBytes/inlineBytesPerCost)
 }

@@ -13,6 +13,12 @@ const (
 	admissionTimeout = 250 * time.Millisecond
 	// queuedUploadTimeout applies instead to an upload whose client sends the body only after admission.
 	queuedUploadTimeout = time.Second
+
+	// maxUnsentInlineBytes bounds the inline chunks of all ResolveChunks responses that are not written yet. Without it they
+	// share a saturated link until each exceeds its client's timeout and is sent again.
+	maxUnsentInlineBytes = 8 << 20
+	// uncountedInlineBytes of each response do not count against maxUnsentInlineBytes, so a read of small files is never refused.
+	uncountedInlineBytes = 32 << 10
 )
 
 // admission has one limit for each class of request, so that imports and cold mounts never take
@@ -20,6 +26,8 @@ const (
 // A transfer holds 256 KiB and a resolve about 4 MiB, which makes under 300 MiB in all.
 type admission struct {
 	smallUploads, largeUploads, executorReads, waitingReads, storageReads, resolves requestClass
+
+	unsentInlineBytes requestClass
 }
 
 func newAdmission() admission {
@@ -31,6 +39,7 @@ func newAdmission() admission {
 		smallUploads: newClass("small_upload", 64), largeUploads: newClass("large_upload", 24),
 		executorReads: newClass("executor_read", 128), storageReads: newClass("storage_read", 128),
 		waitingReads: newClass("waiting_read", 64), resolves: newClass("resolve", 32),
+		unsentInlineBytes: newClass("inline_bytes", maxUnsentInlineBytes),
 	}
 }
 

@@ -109,7 +109,7 @@ func (s *Store) resolveChunks(ctx context.Context, workspaceID id.Workspace, has
 	for isInlineSearched := count <= maxInlineFirstCount; len(search.missing) > 0; isInlineSearched = true {
 		records, err := readCatalog(s, func(catalog Catalog) ([]*pb.Pack, error) {
 			if isInlineSearched {
-				if err := searchInline(catalog, workspaceID, search, response); err != nil || len(search.missing) == 0 {
+				if err := s.admission.searchInline(ctx, catalog, workspaceID, search, response); err != nil || len(search.missing) == 0 {
 					return nil, err
 				}
 			}
@@ -144,8 +144,15 @@ func (s *Store) resolveChunks(ctx context.Context, workspaceID id.Workspace, has
 }
 
 // searchInline adds inline chunks to response. Once that is full, the client asks again for whatever is missing.
-func searchInline(catalog Catalog, workspaceID id.Workspace, search *chunkSearch, response *pb.ResolveChunksResponse) error {
+// The chunks count against maxUnsentInlineBytes until ctx ends, which is when the response is written. It fails as busy if none fits.
+func (a admission) searchInline(ctx context.Context, catalog Catalog, workspaceID id.Workspace, search *chunkSearch, response *pb.ResolveChunksResponse) error {
 	byteCount, missing := 0, search.missing[:0]
+	var acquiredBytes int64
+	defer func() {
+		if acquiredBytes > 0 {
+			context.AfterFunc(ctx, func() { a.unsentInlineBytes.slots.Release(acquiredBytes) })
+		}
+	}()
 	for _, hashIndex := range search.missing {
 		if byteCount >= maxInlineResponseBytes {
 			missing = nil
@@ -159,7 +166,17 @@ func searchInline(catalog Catalog, workspaceID id.Workspace, search *chunkSearch
 			missing = append(missing, hashIndex)
 			continue
 		}
-		byteCount += len(data)
+		if byteCount += len(data); byteCount > uncountedInlineBytes {
+			if !a.unsentInlineBytes.slots.TryAcquire(int64(len(data))) {
+				if len(response.InlineChunks) == 0 {
+					rejectedCount.WithLabelValues(a.unsentInlineBytes.name).Inc()
+					return apierror.New(apierror.Busy, "responses with up to %d bytes of inline chunks are in progress", a.unsentInlineBytes.limit)
+				}
+				missing = nil
+				break
+			}
+			acquiredBytes += int64(len(data))
+		}
 		response.InlineChunks = append(response.InlineChunks, &pb.InlineChunk{Hash: search.hashes[hashIndex][:], Data: data})
 	}
 	search.missing = missing
