@@ -164,3 +164,35 @@ The peaks are from `snapws_storage_waiting_mounts` and the leader's goroutine pr
   and a report between shards says that it depends on two clocks.
 - **Limits.** The two large counts cannot be checked again, so clocks remain an inference for them. The leader's queue never filled, so it refused nothing for admission, and no executor was cut off together with its zone.
   The executors' machine was saturated too, with a load average of up to 3,800. In the overloaded traces 31 runs gave up after 50 executions, and in the two that overlapped, 98 unmounts failed; those that the reports list had exceeded their 60 s.
+
+## Waiting adds no cost
+
+The collapses of [Busy workspaces](#busy-workspaces) had one form: a request that waited became more expensive, or was computed again. These changes remove that feedback.
+
+- **One full difference at a time for each executor and workspace.** The mount takes that slot before it waits in the throttle. Other mounts, and every repeat, set `limits_catch_up` and get at most 64 changes and 32 KiB.
+  A reply with no difference at all would cost the usual warm mount a second round trip. The simulated executors of `bench scale` share their reads in the same way.
+- **A repeated commit joins the attempt that is still running**, instead of being proposed again.
+- **A leader that is behind with reading holds back mounts.** On one core the backlog was ahead of admission, in the sockets. While 32 connections wait to be read, 2 mounts run at once.
+  A signal made of waiting times was rejected, and so was holding a mount's slot until its reply is written: one paused executor would throttle the cell.
+- **Inline content has a budget on its way in and on its way out.** A namespace has 2 MiB of it in the log at once, and a node has 8 MiB of it in unwritten `ResolveChunks` responses.
+  Without the second, the responses shared a link of 50 Mbit/s until they exceeded their 10 s and were sent again, and mounts failed. The first has not shown a clear effect.
+
+| | before | after |
+| --- | --- | --- |
+| a busy workspace after a short outage | did not recover | its 25 runs/s within 10 s |
+| bytes sent for concurrent warm mounts on one executor | 708 MB | 7 MB |
+| one-core nodes after a burst | did not recover | 369 of 368 runs/s |
+
+We also offered twice the measured capacity to three storage nodes on one machine, which other tests shared. Each row is one trial, so a difference of 20 points is within the noise. Rates are shares of the capacity.
+
+| bottleneck | duration, s | mean rate | worst 10 s | elections | another namespace's commits |
+| --- | --- | --- | --- | --- | --- |
+| one core a node, 400 simulated executors, without the read backlog signal | 60 | 70% | 53% | | median 1.5 to 4.3 s |
+| the same with it | 60 | 103% | 93% | | median 0.1 s |
+| the same | 120 | 87% | 68% | 0 | |
+| the same, leader killed, load average above 700 | 120 | 85% | 46% | one more than the kill | |
+| links of 50 Mbit/s, 6 executors, files of 50 kB, without the budgets of inline content | 120 | 111% | 35% | 0 | gaps up to 10 s |
+| the same with files of 200 kB and both budgets | 80 | 102% | 39% | 0 | gaps up to 6.8 s |
+
+The processor-bound cell was normal within 5 s of the load's end. **The link-bound cell keeps its mean rate, but unevenly, and its backlog takes minutes to clear**: each executor downloads what every other one committed, on the links that the log needs.
+Nothing here was measured on separate machines.
