@@ -14,6 +14,7 @@
 
 The reserve is a tenth of the timeout: at most 2 s, and 10 s for `run`. Each wait takes at most half of what remains, so no step needs to know how many follow.
 A clean-up call's wait starts when its request is written. A fixed minimum in place of that would drop the request on a loaded machine.
+The executor did not complete the removal of a kept mount's TTL, which waits behind the refused unmount. With less time for that call, unsaved work would have expired more often, so it now does.
 
 ## Numbers
 

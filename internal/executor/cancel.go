@@ -79,6 +79,10 @@ func admitAbandonedCleanup(next connect.UnaryFunc) connect.UnaryFunc {
 			if !outlivesCaller(message) {
 				return next(ctx, request)
 			}
+		case *pb.RenewRequest:
+			if !removesTTL(message) {
+				return next(ctx, request)
+			}
 		default:
 			return next(ctx, request)
 		}

@@ -115,7 +115,17 @@ func (s *service) checkNotRenewed(m *mountEntry) error {
 	return nil
 }
 
+// removesTTL reports whether request is that of a run which keeps its mount. It outlives its caller, whose timeout may be ending.
+func removesTTL(request *pb.RenewRequest) bool {
+	return request.TtlNs != nil && request.GetTtlNs() == 0
+}
+
 func (s *service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.MountInfo, error) {
+	if removesTTL(request) {
+		var cancel context.CancelFunc
+		ctx, cancel = s.detachFromCaller(getCallerContext(ctx))
+		defer cancel()
+	}
 	if err := workspaceapi.ValidateTTL(request.GetTtlNs()); err != nil {
 		return nil, err
 	}
