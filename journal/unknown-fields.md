@@ -3,8 +3,8 @@
 ## Problem
 
 A protobuf decoder drops an unknown field, so an executor of an earlier release ignores a new option and exits 0.
-It happened in three releases in a row: [`undelete --id`](bugs/old-executor-ignores-new-options.md), then `--save`, then the preconditions of a checkpoint.
-Each fix was a probe for one option, and the next option had none. Release 6d97976 added 177 fields to the requests and the checkpoint, and the Go client checked three.
+It happened three times: [`undelete --id`](bugs/old-executor-ignores-new-options.md), then `--save`, then the preconditions of a checkpoint.
+Each fix was a probe for one option, and the next option had none. Release 6d97976 added 177 fields to the requests and to what a checkpoint can hold, and the Go client checked three options.
 
 ## Options
 
@@ -46,3 +46,13 @@ Medians in ms against 6d97976's clients, in three alternating rounds on one exec
 | command line | 36 to 42, before 30 to 42 | 240 to 371, before 243 to 290 | 80 to 200, before 60 to 96 |
 
 Alternating the command line's runs one by one, 80 each, gave 66 ms against 69, and 30 ms of processor time against 31.
+
+## Cost
+
+Medians in milliseconds with the command line's start, on a busy machine, in three alternating runs:
+
+| command | 6d97976 | this build |
+| --- | --- | --- |
+| `check`, which now calls `CheckFields` first | 20.6, 23.2, 23.8 | 22.9, 24.6, 23.1 |
+| `checkpoint` of no change | 31.3, 27.6, 27.6 | 26.5, 37.8, 27.5 |
+| `checkpoint` of 30,000 new files | 892, 802, 704 | 887, 806, 859 |

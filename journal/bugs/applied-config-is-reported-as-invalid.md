@@ -10,6 +10,6 @@
 
 **Fix.** It [encodes deterministically](../operation-hash.md).
 
-**Cost.** None was measured.
+**Cost.** Not measured.
 
 **Test.** `TestRepeatOfACommandWithAMapGetsItsFirstResult`.

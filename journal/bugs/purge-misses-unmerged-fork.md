@@ -10,6 +10,6 @@
 
 **Fix.** The log entry that opens the merge's mount sets that mark, before anything is sent. The activation of format version 5 sets it for every earlier fork.
 
-**Cost.** The purge of such a fork also rewrites the source's packs that have dead content.
+**Cost.** The purge of such a fork also rewrites the source's packs that have dead content, and [waits if the source has a lost pack](lost-source-pack-blocks-a-fork-purge.md).
 
 **Test.** `TestEmptyRemainingMeansThatNoCellHasTheContent`.

@@ -189,3 +189,13 @@ func TestRevocationCoversEveryCell(t *testing.T) {
 	}
 	testcluster.WaitUntil(t, "the revoked executor is not ready", func() bool { return f.Executors[1].CheckReady(t.Context()) != nil })
 }
+
+func TestNewNamespaceAvoidsAStoppedCell(t *testing.T) {
+	f := startCells(t, testcluster.Config{CellCount: 2, ExecutorCount: 1})
+	f.runJSON(0, nil, "namespace", "create", "old", "--cell", "0")
+	f.stopCell(1)
+	f.Create("acme/notes", "")
+	f.StartAll()
+	f.Create("later/notes", "")
+	require.Equal(t, map[string]int{"zero": 0, "one": 1, "old": 0, "acme": 0, "later": 1}, f.getCells())
+}

@@ -3,10 +3,8 @@
 package knownbugs
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,29 +63,4 @@ func TestBackupOfAnAbandonedHistoryGivesANamespaceTwoCells(t *testing.T) {
 	output, exitCode := f.RunCLI(f.executor, "verify")
 	require.Equal(t, 1, exitCode)
 	require.Contains(t, output, `cell 1 stores namespace "acme", which cell 0 does not assign to it`)
-}
-
-func TestNamespaceIsAssignedToAStoppedCell(t *testing.T) {
-	f := startFixture(t, testcluster.Config{CellCount: 2})
-	_, err := f.client.CreateNamespace(t.Context(), "old", client.NamespaceOptions{Cell: new(0)})
-	require.NoError(t, err)
-	f.ListCell(1)[0].Stop()
-	ctx, cancel := context.WithCancel(t.Context())
-	var creation sync.WaitGroup
-	defer creation.Wait()
-	defer cancel()
-	creation.Go(func() { _, _ = f.client.Create(ctx, "acme/notes", client.CreateOptions{}) }) // It waits for cell 1 until ctx ends.
-
-	var namespaces []client.Namespace
-	testcluster.WaitUntil(t, "the namespace is assigned", func() bool {
-		namespaces, err = f.client.ListNamespaces(t.Context())
-		require.NoError(t, err)
-		return len(namespaces) == 2
-	})
-	expectedfailure.Run(t, "namespace-is-assigned-to-a-stopped-cell", `^namespace "acme" is in cell 1`, func() error {
-		if assigned := namespaces[0]; assigned.Cell != 0 {
-			return fmt.Errorf("namespace %q is in cell %d, expected the running cell 0", assigned.Name, assigned.Cell)
-		}
-		return nil
-	})
 }

@@ -45,9 +45,7 @@ func readLiveNamespaces(ctx context.Context, identityDirectory string) (liveName
 }
 
 func (n liveNamespaces) addCell(ctx context.Context, cell *cellclient.Cell) error {
-	if status, err := cell.Storage.GetClusterStatus(ctx); err != nil {
-		return err
-	} else if status.GetLeader() == "" {
+	if !cell.HasLeader(ctx) {
 		return fmt.Errorf("no node of cell %d leads", cell.Index)
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -1,6 +1,7 @@
 package cellclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -167,6 +168,10 @@ func (s *Set) resolveInMap(ctx context.Context, namespace string, assignment *pb
 			return cell, err
 		}
 		assignment = &pb.AssignNamespace{Name: namespace, Cell: &entry.Cell}
+	} else if assignment.Cell == nil {
+		if assignment, err = s.avoidStoppedCells(ctx, namespace); err != nil {
+			return nil, err
+		}
 	}
 	result, err := s.GetFirst().Storage.Submit(ctx, &pb.Command{Operation: &pb.Command_AssignNamespace{AssignNamespace: assignment}})
 	if err != nil {
@@ -182,6 +187,23 @@ func (s *Set) resolveInMap(ctx context.Context, namespace string, assignment *pb
 		err = apierror.New(apierror.OutcomeUnknown, "it is assigned to cell %d: %s", result.GetNamespace().GetCell(), err)
 	}
 	return cell, err
+}
+
+// avoidStoppedCells returns the assignment of a new namespace. It names the next cell if the one with the fewest namespaces has no leader.
+// Otherwise it leaves the choice to the log of cell 0, which also balances concurrent assignments.
+func (s *Set) avoidStoppedCells(ctx context.Context, namespace string) (*pb.AssignNamespace, error) {
+	assignment, cells := &pb.AssignNamespace{Name: namespace}, slices.Clone(s.List())
+	record, err := Read(ctx, s.GetFirst(), storageAPI.GetCellRecord, &pb.GetCellRecordRequest{})
+	if err != nil {
+		return nil, err
+	}
+	counts := record.GetNamespaceCounts()
+	cells = cells[:min(len(cells), len(counts))]
+	slices.SortStableFunc(cells, func(a, b *Cell) int { return cmp.Compare(counts[a.Index], counts[b.Index]) })
+	if rank := slices.IndexFunc(cells, func(cell *Cell) bool { return cell.Index == 0 || cell.HasLeader(ctx) }); rank > 0 {
+		assignment.Cell = new(uint32(cells[rank].Index))
+	}
+	return assignment, nil
 }
 
 // FindCurrentByID is FindByID, but first asks cell 0 for a cell that it does not know. It returns nil if there is no such cell.

@@ -27,6 +27,12 @@ type Cell struct {
 	Packs   *packclient.Client
 }
 
+// HasLeader asks each node once, so it does not wait for a cell that is down.
+func (c *Cell) HasLeader(ctx context.Context) bool {
+	status, err := c.Storage.GetClusterStatus(ctx)
+	return err == nil && status.GetLeader() != ""
+}
+
 // Options configures a Set.
 type Options struct {
 	// Home configures the client of the cell in the identity's own members.json. For an executor that is cell 0.
