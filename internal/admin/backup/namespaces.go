@@ -2,7 +2,9 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"time"
 
@@ -20,8 +22,11 @@ const namespacePageTimeout = 10 * time.Second
 // liveNamespaces has the cell of each namespace that the running cells know.
 type liveNamespaces map[string]uint32
 
-// readLiveNamespaces asks the other cells of the node in identityDirectory. It skips those without a leader, since all may be lost.
-func readLiveNamespaces(ctx context.Context, identityDirectory string) (liveNamespaces, error) {
+// readLiveNamespaces asks the other cells than homeIndex, with the node in identityDirectory. It skips those without a leader, since all may be lost.
+func readLiveNamespaces(ctx context.Context, identityDirectory string, homeIndex int) (liveNamespaces, error) {
+	if _, err := identity.ReadMembership(identity.GetCellDirectory(identityDirectory, 1)); homeIndex == 0 && errors.Is(err, fs.ErrNotExist) {
+		return liveNamespaces{}, nil // It is the only cell.
+	}
 	self, err := identity.Load(identityDirectory)
 	if err != nil {
 		return nil, err

@@ -33,7 +33,7 @@ func Restore(ctx context.Context, store objectstore.Store, dataDirectory, identi
 	if actual, expected := format.GetCell(record.GetClusterId()), format.GetCell(membership.GetClusterId()); actual != expected {
 		return apierror.New(apierror.InvalidArgument, "backup %q is of cell %d, expected cell %d", record.GetName(), actual, expected)
 	}
-	namespaces, err := readLiveNamespaces(ctx, identityDirectory)
+	namespaces, err := readLiveNamespaces(ctx, identityDirectory, format.GetCell(membership.GetClusterId()))
 	if err != nil {
 		return err
 	}
