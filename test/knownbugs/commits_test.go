@@ -169,3 +169,28 @@ func TestRepeatOfAnImportListsNoSkippedPath(t *testing.T) {
 		return nil
 	})
 }
+
+func TestLaterForkMergeIgnoresAnUndoneChange(t *testing.T) {
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
+	f.createWorkspace("ws", map[string]string{"file": "base"})
+	_, exitCode := f.RunCLI(f.executor, "fork", "ws", "fork")
+	require.Zero(t, exitCode)
+	directory := f.mountWorkspace("fork")
+	mergeFile := func(path string) error {
+		f.writeFile(directory, path, "fork")
+		f.commitMount(directory)
+		_, err := f.client.Merge(t.Context(), "ws", client.MergeOptions{Fork: "fork"})
+		return err
+	}
+	require.NoError(t, mergeFile("unrelated"))
+	f.commitFile("file", "changed")
+	f.commitFile("file", "base")
+	expectedfailure.Run(t, "later-fork-merge-ignores-an-undone-change", `^the merge was saved`, func() error {
+		err := mergeFile("file")
+		if err == nil {
+			return errors.New("the merge was saved although other commits had changed its path")
+		}
+		require.ErrorIs(t, err, client.ErrConflict)
+		return nil
+	})
+}
