@@ -20,6 +20,14 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - A rebase on a private branch [exits 3](../docs/git.md#private-checkouts) once the workspace's branch has a new commit.
 - A running commit takes about 1.8 kB of memory for each change, under no budget. [Four other costs of a request](request-budgets.md#what-is-not-bounded) have none either.
 - `check` [passes a named path that was changed and changed back](bugs/check-passes-a-directory-conflict.md), which `--require-unchanged` refuses.
+- A rerun [repeats the commits that its command made](../docs/reservations.md#reruns), unless they have request IDs.
+- `commit --path` that merges a file exits 3 on an unselected file that both sides deleted.
+- `diff --checkpoint` [shows a merged file of a Git directory as added](bugs/proposal-diff-omits-a-change.md).
+- A run with an expired token [can lose its mount](bugs/expired-token-unmounts-a-running-run.md) if it cannot open the mount's parent directory.
+- An executor of 6d97976 [ignores the `--save` paths of a failed run](bugs/failed-run-deletes-the-output-that-it-must-save.md), and sends no ID [against a rollback](bugs/earlier-mount-overwrites-a-commit-after-a-rollback.md).
+- A `put` of a new wrapper around a consumed reader [saves only the remaining bytes](bugs/repeated-put-saves-an-empty-file.md).
+- Before format version 5, a keyed `restore` that fails twice [can return a generation with another time](bugs/restore-keeps-a-concurrent-modification-time.md).
+- A repeat [lists only 1,024 dropped times](bugs/skipped-omits-yielded-times.md).
 - An executor that is paused or cut off while every storage node is replaced [needs a new `members.json`](bugs/executors-miss-a-quick-replacement.md) (E13).
 - A `--lazy` mount that starts [while the device server is paused](bugs/paused-device-server-stalls-mounts.md) can delay a download of its workspace.
 - After an executor's disk is lost, a mount point [denies access](bugs/mount-point-stays-closed.md) until the next mount there.
@@ -46,6 +54,7 @@ Commits and checkpoints:
 
 - A rerun's commit is admitted on all of its paths, so it can cost the holder of another path a third execution (X20).
 - With `incremental` and no `outDir`, `tsc`'s `.tsbuildinfo` is omitted while its JavaScript is saved.
+- A `git switch` that creates a directory again may make it a replaced one, so that two jobs' untracked files there conflict.
 - After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.
 - Kept copies whose unmount had timed out once kept their TTL.
 

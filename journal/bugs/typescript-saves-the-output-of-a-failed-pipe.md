@@ -1,10 +1,10 @@
 # TypeScript saved the output of a failed pipe, and a used web stream as an empty file
 
-- **Status:** fixed.
+- **Status:** fixed, except for the cases that are not covered.
 - **Found by:** an independent tester (a model).
 - **Symptom:** `put` of `fs.createReadStream(FIFO)` saved what a failed writer had written. A `Response.body` that had been read replaced the file by an empty one. Python missed a pipe behind a wrapper.
 - **Cause:** The checks knew only a `Socket` and a `Readable` that had ended. Python's knew only an `io.IOBase`.
 - **Fix:** A `ReadStream` fails once its descriptor turns out to be a pipe, and a disturbed web stream is refused. Python checks anything with `fileno`.
 - **Not covered:** A pipe behind an iterable that hides it, such as `Readable.toWeb(child.stdout)`. As documented, an iterable must throw if its producer fails. `fs.openAsBlob` of a file in `/proc` is an empty `Blob`.
 - **Cost:** None.
-- **Test:** `client.test.js`, and `test_pipe_behind_a_wrapper_needs_accept_pipe`.
+- **Test:** `client.test.js`, and `test_pipe_behind_a_wrapper_needs_accept_pipe`. The former also has an expected failure for the web stream.

@@ -7,6 +7,7 @@ import { createReadStream, mkdtempSync, openAsBlob, readFileSync, rmSync, writeF
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { Readable } from "node:stream";
 import { buffer } from "node:stream/consumers";
 import { after, before, test } from "node:test";
 import { Client } from "snapws";
@@ -162,6 +163,15 @@ test("a repeat cannot commit the rest of a stream, and a pipe needs a flag", asy
     entries.map(({ size }) => size),
     [700_000, 700_000, 5, 700_000],
   );
+});
+
+// An expected failure: journal/bugs/typescript-saves-the-output-of-a-failed-pipe.md. Once put rejects, assert that instead.
+test("known bug: the partial output of a pipe behind a web stream is saved", async () => {
+  const base = await gateway.create("acme/hidden-pipe");
+  const child = spawn("sh", ["-c", "printf partial; exit 1"]);
+  await gateway.put("acme/hidden-pipe", "output", Readable.toWeb(child.stdout), { base });
+  const { entries } = await gateway.listFiles("acme/hidden-pipe");
+  assert.equal(entries[0].size, "partial".length);
 });
 
 test("a named pipe needs a flag, and a web stream that was read is refused", async () => {
