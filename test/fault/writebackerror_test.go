@@ -33,11 +33,16 @@ func (f *diskFixture) listOpenImages() (paths []string) {
 }
 
 func TestMountOfAnUnwrittenImageCannotCommit(t *testing.T) {
+	for name, endExecutor := range map[string]func(*node){"running": nil, "stopped": (*node).Stop, "killed": (*node).Kill} {
+		t.Run(name, func(t *testing.T) { testUnwrittenImage(t, endExecutor) })
+	}
+}
+
+func testUnwrittenImage(t *testing.T, endExecutor func(*node)) {
 	f := newDiskFixture(t, testcluster.Overlay, "ext4")
 	thin := f.attachThinDisk()
-	point := f.executor.BlockAt("overlay.write-image")
+	point := f.executor.BlockAt("overlay.write-images")
 	mount := f.Mount(f.executor, "ws", client.MountOptions{Complete: true})
-	point.WaitForHits(1)
 	images := f.listOpenImages()
 	require.NotEmpty(t, images)
 	for _, image := range images { // The sync gives each page a block, and the first page is then dirty again.
@@ -45,6 +50,10 @@ func TestMountOfAnUnwrittenImageCannotCommit(t *testing.T) {
 	}
 	f.failWriteback(thin, images, images...)
 	point.Disable()
+	if endExecutor != nil {
+		endExecutor(f.executor)
+		f.executor.Restart()
+	}
 	f.runScript(mount.Path, "touch result")
 	for range 2 {
 		_, err := f.commit(mount.Path)

@@ -80,7 +80,7 @@ type background struct {
 	// syncs end overlays, and wait for a sync of the upper file system. At the limit, unmounts wait.
 	syncs  errgroup.Group
 	merges errgroup.Group
-	// writebacks wait for the disk to store an imageFile.
+	// writebacks has one goroutine for each imageWatch.
 	writebacks sync.WaitGroup
 }
 
@@ -99,6 +99,9 @@ type Backend struct {
 	bootID string
 	// attachment is the snapshot.GetAttachment of the data directory.
 	attachment string
+	// syncImageDirectory calls syncfs once, on imageDirectory.
+	syncImageDirectory func() error
+	imageDirectory     *os.File
 	// mountsPath is the parent of the private directories.
 	mountsPath string
 	// safeMounts is mountsPath on a nodev mount, so that a capture cannot be made to open a device.
@@ -135,6 +138,11 @@ func Open(directory string, options Options) (*Backend, error) {
 		return nil, err
 	}
 	b := &Backend{state: state, bootID: bootID, mountsPath: filepath.Dir(state.GetPath(id.Mount{})), safeMounts: -1, closing: make(chan struct{})}
+	if b.imageDirectory, err = os.Open(directory); err != nil {
+		state.Close()
+		return nil, err
+	}
+	b.syncImageDirectory = sync.OnceValue(func() error { return unix.Syncfs(int(b.imageDirectory.Fd())) })
 	b.reaper = startReaper(b.mountsPath)
 	b.background.closes.SetLimit(256)
 	b.background.syncs.SetLimit(128) // A frozen overlay takes two slots, and one thread.
@@ -397,6 +405,7 @@ func (b *Backend) Close() error {
 	if b.pool != nil {
 		b.pool.Close()
 	}
+	b.imageDirectory.Close()
 	b.state.Close()
 	return err
 }

@@ -123,9 +123,9 @@ func (f *layerFactory) createIndexContent(base snapshot.Base, fileOwner owner, i
 	return c, err
 }
 
-func (f *layerFactory) closeIndexContent(c *indexContent) {
+func (c *indexContent) close() {
 	if c.stored != nil {
-		f.closeImageFile(c.stored)
+		c.stored.release()
 	} else {
 		c.file.Close()
 	}

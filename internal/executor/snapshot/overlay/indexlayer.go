@@ -92,7 +92,7 @@ func (c *layerCache) dropIndexLayers(w *workspaceLayers, owners ...owner) {
 	for _, fileOwner := range owners {
 		if top := w.indexLayers[fileOwner]; top != nil {
 			delete(w.indexLayers, fileOwner)
-			if c.closeIndexContent(top.content); top.layer != nil {
+			if top.content.close(); top.layer != nil {
 				c.release(top.layer)
 			}
 		}
@@ -140,7 +140,7 @@ func (f *layerFactory) updateIndexImage(top *indexLayer, tree manifest.Tree) err
 		return err
 	}
 	if top.content.stored != nil {
-		created.imageFiles = append(created.imageFiles, top.content.stored)
+		created.imageFiles = append(created.imageFiles, top.content.stored.acquire())
 	}
 	if top.layer != nil {
 		f.release(top.layer)

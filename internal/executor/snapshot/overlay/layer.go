@@ -45,7 +45,7 @@ type layer struct {
 	switchingDevices []string
 	pages            pageDropper
 	mount            int
-	// imageFiles starts with the image, which the layer keeps open. The others are the wrappers' image and the converted indexes.
+	// imageFiles starts with the image. The others are the wrappers' image and the converted indexes.
 	imageFiles []*imageFile
 	// loopDevice is the image's device if loop devices are in use.
 	loopDevice     string
@@ -80,6 +80,12 @@ func (l *layer) hasLostWrites() bool {
 	return slices.ContainsFunc(l.imageFiles, (*imageFile).hasFailed)
 }
 
+func (l *layer) releaseImageFiles() {
+	for _, image := range l.imageFiles {
+		image.release()
+	}
+}
+
 // layerFactory creates and destroys layers.
 type layerFactory struct {
 	directory string
@@ -108,7 +114,7 @@ func (f *layerFactory) createLayer(layout *erofs.Layout, digest manifest.Digest,
 	l := &layer{digest: digest, entryCount: image.EntryCount, isCompact: layout.IsCompact(), table: newInodeTable(layout), imageFiles: []*imageFile{file}}
 	if err := f.mountImage(l, image.Devices, source); err != nil {
 		l.pages.close()
-		f.closeImageFile(file)
+		l.releaseImageFiles()
 		return nil, err
 	}
 	l.referenceCount.Store(1)
@@ -193,7 +199,7 @@ func (f *layerFactory) release(layers ...*layer) {
 	for _, l := range layers {
 		if l.referenceCount.Add(-1) == 0 {
 			l.pages.close()
-			f.closeImageFile(l.imageFiles[0])
+			l.releaseImageFiles()
 			f.background.closeMount(l.mount)
 		}
 	}

@@ -51,7 +51,10 @@ func (m *mount) createOverlayOnBase(spec snapshot.Spec, directory int) (int, err
 	}
 	layers = b.layers.addIndexLayer(layers, spec.Base, owner{spec.UID, spec.GID})
 	defer b.layers.release(layers...)
-	if m.watchImages(layers); spec.BeforePublish != nil {
+	if err := m.watchImages(layers); err != nil {
+		return -1, err
+	}
+	if spec.BeforePublish != nil {
 		m.lowerTables = nil
 		for _, l := range layers {
 			m.lowerTables = append(m.lowerTables, l.table)

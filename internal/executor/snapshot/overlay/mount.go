@@ -31,8 +31,8 @@ type mount struct {
 	base             snapshot.Base
 	// flusher is nil for a mount without an upper layer.
 	flusher *snapshot.Flusher
-	// areImagesWritten is nil for the overlay of an earlier process. See watchImages.
-	areImagesWritten chan struct{}
+	// imageWatch is nil without a flusher, and for the overlay of an earlier process.
+	imageWatch *imageWatch
 	// lowerTables is set for Spec.BeforePublish.
 	lowerTables []*inodeTable
 
@@ -267,6 +267,7 @@ func (m *mount) resume(spec snapshot.Spec) (err error) {
 		if err := m.adoptTarget(); err != nil {
 			return err
 		}
+		m.checkInheritedImages()
 		if m.markAttached(directory); !spec.HasDeadLower {
 			return m.setExemptBytes(spec.ExemptBytes)
 		}
@@ -407,9 +408,7 @@ func (m *mount) checkAttached() error {
 
 // Capture implements snapshot.Mount.
 func (m *mount) Capture(ctx context.Context, options snapshot.CaptureOptions) (*snapshot.Capture, error) {
-	if err := m.waitForImages(ctx); err != nil {
-		return nil, err
-	}
+	m.checkImages()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if options.AcceptsLostWrites {
@@ -419,7 +418,10 @@ func (m *mount) Capture(ctx context.Context, options snapshot.CaptureOptions) (*
 }
 
 // CheckIntegrity implements snapshot.Mount.
-func (m *mount) CheckIntegrity() error { return m.flusher.CheckIntegrity() }
+func (m *mount) CheckIntegrity() error {
+	m.checkImages()
+	return m.flusher.CheckIntegrity()
+}
 
 // RecordRenames implements snapshot.Mount.
 func (m *mount) RecordRenames(hasGap bool) { m.scanner.RecordRenames(hasGap) }

@@ -184,6 +184,9 @@ func (m *mount) remove() error {
 }
 
 func (m *mount) close() {
+	if m.imageWatch != nil {
+		close(m.imageWatch.ended)
+	}
 	m.scanner.Close()
 	m.flusher.Close()
 	m.releasePin()

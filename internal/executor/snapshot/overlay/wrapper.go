@@ -56,7 +56,6 @@ func (f *layerFactory) attachWrapperImage(l *layer, devices []*os.File) (device 
 	if err != nil {
 		return nil, err
 	}
-	defer f.closeImageFile(file)
 	l.imageFiles = append(l.imageFiles, file)
 	return attachLoopDevice(file.file, 0, false)
 }
