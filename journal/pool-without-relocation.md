@@ -9,21 +9,28 @@ Testers, which are models, found twelve bugs in [the pool](pool.md). Most had on
 ## Erasing
 
 The balance existed because `FITRIM` skips the free blocks from which metadata is being allocated, and those have link targets. `FITRIM` also misses
-[old content under a preallocated extent](bugs/purged-content-stays-under-a-preallocated-file.md), and punches gigabytes of holes before they are allocated again.
+[old content under a preallocated extent](bugs/purged-content-stays-under-a-preallocated-file.md), and its holes must be allocated again.
 
 | option | verdict |
 | --- | --- |
 | Give new mounts a new image, and delete the old one with its last mount | A mount that stays for days delays the purge for days. Not built. |
 | Overwrite a layer's files before deleting them | Every run pays, and it misses what the run itself deleted. Not built. |
-| Trim, and move the metadata's allocation with a scrub | Nothing shows whether it moved, and preallocated extents remain. Not built. |
-| **Freeze the file system, read its trees, and zero the rest of the image's file** | Chosen. |
+| Trim, and move the metadata's allocation with a scrub | Nothing shows whether it moved. Not built. |
+| Freeze the file system, read its trees, and zero the rest of the image's file | Built, in commit e7f261b, and removed: see below. |
+| **Trim, overwrite the free tree blocks through Btrfs, and wait for preallocated ones** | Chosen. |
 
-The eraser takes the tree blocks from the extent tree, and written content from the files' extent items, with `BTRFS_IOC_TREE_SEARCH_V2`. A preallocated range is neither.
-It reads everything before the freeze, and then only the leaves that changed since, so a freeze does not grow with the number of files. A block that was in use at any time during
-the erasure has no ended layer's content, so the union of the passes is enough. `SEEK_DATA` skips what an earlier purge has zeroed, and `FALLOC_FL_ZERO_RANGE` keeps the blocks allocated.
+After the trim, the executor lists the free tree blocks from the extent tree, and reads each in the image's file. While one is neither zeros nor newer than the trim, it creates and deletes
+long links, so that Btrfs itself overwrites it. The executor never writes to the image, so no race can harm a layer.
 
-A freeze outlasts its process, and the pool is in no mount table, so no operator could thaw it. The first design froze in the executor, where a kill or a pause would have stopped every run's writes.
-The eraser is therefore a child in its own session. If both are killed, as with their container, writes wait for the next executor, which thaws the pool.
+Nothing but its run can safely change a preallocated extent. If one covers old bytes, the purge lists the executor until that range is written or deleted, or its mount ends.
+That wait is unbounded beside a mount that stays for days, and is the price of having no freeze. The unwritten rest of an extent whose file was shortened is not found.
+
+### The freeze
+
+It erased preallocated blocks too, in bounded time, and passed a stress test with `btrfs check` on ext4 and XFS, in which a write waited at most 1.1 s. But a freeze outlasts its process.
+The eraser was therefore a child process, and the next executor thawed the pool. A tester, which is a model, then killed both at once, as a container's end does. A thread of the executor was waiting
+for the frozen pool, which no signal interrupts. So the process never exited, kept its lock, and no next executor started: every run's writes hung until a reboot.
+Keeping every thread of the executor out of a frozen pool cannot be proven, since even closing a descriptor can start a transaction.
 
 ## Shrinking
 

@@ -13,7 +13,6 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/executor/snapshot/pool"
 	"github.com/quillfern/snapws/internal/platform/cleanuptime"
 	"github.com/quillfern/snapws/internal/runner"
 )
@@ -47,7 +46,6 @@ func Main() int {
 	runner.RunHelper()
 	snapshot.RunSourceChild()
 	snapshot.RunOpenerChild()
-	pool.RunEraserChild()
 	a := &app{stdout: boundedOutput{file: os.Stdout}, stderr: boundedOutput{file: os.Stderr}}
 	a.restoreGCPercent = deferFirstCollection()
 	// Installing signal handlers starts three threads, which takes as long as building the commands.

@@ -6,5 +6,5 @@
   With room to spare, overwrites counted twice against the size limit instead, and writes got `ENOSPC` during a purge or a shrink with gigabytes free.
 - **Cause:** The purge's balance and the shrink relocated blocks. Btrfs then copies each overwrite, without a reservation, and allows no resize meanwhile.
 - **Fix:** [Nothing is relocated.](../pool-without-relocation.md)
-- **Cost:** A purge pauses writes briefly. The pool shrinks only from its free end.
+- **Cost:** A purge writes some metadata.
 - **Test:** `TestOverwritesNeedNoSpaceAfterAnErasureOrAShrink` and `TestErasureBesideWritersKeepsTheirContent`.

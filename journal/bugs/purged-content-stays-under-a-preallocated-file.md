@@ -4,6 +4,6 @@
 - **Found by:** a tester, which is a model.
 - **Symptom:** `remaining` was empty, and `grep` found the secret in the pool's file.
 - **Cause:** `FITRIM` discards only free blocks. Btrfs had given the secret's blocks to a preallocated extent, and never wrote them.
-- **Fix:** The [eraser](../pool-without-relocation.md) keeps only tree blocks and written content.
-- **Cost:** A purge pauses writes briefly.
-- **Test:** `TestErasureCoversPreallocatedBlocks`.
+- **Fix:** The purge [lists the executor](../pool-without-relocation.md) while a preallocated range has bytes other than zeros.
+- **Cost:** It waits until that run writes or deletes the range, or ends.
+- **Test:** `TestErasureWaitsForPreallocatedBlocks`.

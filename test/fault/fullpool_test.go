@@ -53,7 +53,6 @@ func TestRunsKeepTheirSyncedWritesThroughPurgesAndAPowerLoss(t *testing.T) {
 				paths[run] = f.mountOnDisk(fmt.Sprint("run", run)) + "/database"
 				file, err := os.Create(paths[run])
 				require.NoError(t, err)
-				require.NoError(t, unix.Fallocate(int(file.Fd()), 0, 0, pageCount*pageBytes))
 				runs.Go(func() {
 					defer file.Close()
 					for version := 0; version == 0 || !isStopped.Load(); version++ {
@@ -83,29 +82,12 @@ func TestRunsKeepTheirSyncedWritesThroughPurgesAndAPowerLoss(t *testing.T) {
 	}
 }
 
-func TestRunsWriteAfterTheExecutorIsKilledDuringAnErasure(t *testing.T) {
-	f := newDiskFixture(t, testcluster.Overlay, "ext4")
-	path := f.mountOnDisk("run")
-	f.discardRun()
-	point := f.executor.BlockAt("pool.frozen")
-	f.Create("unrelated", "")
-	_, err := f.Executors[1].Client.DeleteAndPurge(t.Context(), "unrelated")
-	require.NoError(t, err)
-	point.WaitForHits(1)
-	f.executor.Kill()
-	point.Disable()
-	f.runScript(path, "echo work >result; sync result")
-	f.executor.Restart()
-	_, err = f.commit(path)
-	require.NoError(t, err)
-}
-
 func TestPurgeKeepsALargePoolAllocatedOnXFS(t *testing.T) {
 	f := newDiskFixture(t, unlimitedOverlay, "xfs")
 	live := f.mountOnDisk("live")
 	f.discardRun()
 	f.executor.Stop() // It gives the pool all of the disk but the reserve.
-	f.runScript(live, "fallocate --length=560M large; sync large")
+	f.runScript(live, "head -c 560M /dev/zero >large; sync large")
 	f.executor.Restart()
 	f.purgeNewWorkspace("unrelated")
 	f.mountOnDisk("next")

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 )
@@ -17,14 +18,14 @@ const (
 	fileExtentType, rootItemType, extentItemType, metadataItemType, chunkItemType = 108, 132, 168, 169, 228
 )
 
+// TreeBlockBytes is the size of a block of metadata.
+const TreeBlockBytes = nodeBytes
+
 // A Range has the bytes from Start up to, but not including, End.
 type Range struct{ Start, End int64 }
 
 // CompareRanges orders ranges by their start.
 func CompareRanges(a, b Range) int { return cmp.Compare(a.Start, b.Start) }
-
-// reservedRanges has the start of the device, with the superblock, and the superblock's two copies.
-var reservedRanges = []Range{{0, 1 << 20}, {64 << 20, 64<<20 + superblockBytes}, {256 << 30, 256<<30 + superblockBytes}}
 
 // An item is the key and the data of an entry of a tree.
 type item struct {
@@ -46,10 +47,10 @@ type searchArgument struct {
 	buffer                                                                                     [64 << 10]byte
 }
 
-// visitItems calls visit for each item of a tree's leaves that were last changed in minTransactionID or later. item.data is valid during the call.
-func (a *searchArgument) visitItems(descriptor int, treeID, minTransactionID uint64, visit func(item)) error {
+// visitItems calls visit for each item of a tree. item.data is valid during the call.
+func (a *searchArgument) visitItems(descriptor int, treeID uint64, visit func(item)) error {
 	const headerBytes = 32
-	a.treeID, a.minObjectID, a.minType, a.minOffset, a.minTransactionID = treeID, 0, 0, 0, minTransactionID
+	a.treeID, a.minObjectID, a.minType, a.minOffset = treeID, 0, 0, 0
 	a.maxObjectID, a.maxType, a.maxOffset, a.maxTransactionID = math.MaxUint64, math.MaxUint8, math.MaxUint64, math.MaxUint64
 	for {
 		a.itemCount, a.bufferBytes = math.MaxUint32, uint64(len(a.buffer))
@@ -75,18 +76,20 @@ func (a *searchArgument) visitItems(descriptor int, treeID, minTransactionID uin
 type blockGroup struct {
 	logical      Range
 	deviceOffset int64
+	isMetadata   bool
 }
 
 // listBlockGroups returns them in the order of their logical addresses.
 func listBlockGroups(descriptor int) (groups []blockGroup, err error) {
-	const stripeCountOffset, stripeOffsetOffset = 44, 56
-	searchErr := new(searchArgument).visitItems(descriptor, chunkTreeID, 0, func(i item) {
+	const flagsOffset, metadataFlag, stripeCountOffset, stripeOffsetOffset = 24, 1 << 2, 44, 56
+	searchErr := new(searchArgument).visitItems(descriptor, chunkTreeID, func(i item) {
 		if i.itemType != chunkItemType {
 			return
 		} else if stripeCount := binary.LittleEndian.Uint16(i.data[stripeCountOffset:]); stripeCount != 1 {
 			err = fmt.Errorf("the block group at %d has %d stripes, expected 1", i.offset, stripeCount)
 		}
-		groups = append(groups, blockGroup{Range{int64(i.offset), int64(i.offset) + i.readInteger(0)}, i.readInteger(stripeOffsetOffset)})
+		logical := Range{int64(i.offset), int64(i.offset) + i.readInteger(0)}
+		groups = append(groups, blockGroup{logical, i.readInteger(stripeOffsetOffset), i.readInteger(flagsOffset)&metadataFlag != 0})
 	})
 	return groups, errors.Join(searchErr, err)
 }
@@ -100,44 +103,59 @@ func GetAssignedEnd(descriptor int) (end int64, _ error) {
 	return end, err
 }
 
-// UsedBlocks collects the ranges of a device that hold metadata or the written content of a file. Preallocated content is not among them.
-// Its zero value is empty.
-type UsedBlocks struct {
-	// ranges are ascending and disjoint.
-	ranges []Range
-}
-
-// AddChanges adds what the trees have gained in minTransactionID or later. It runs beside writers, and may miss the changes during the call.
-// So u is complete after a call with 0, and another on the frozen file system with an ID from before the first.
-// It then also has ranges that were freed in between.
-func (u *UsedBlocks) AddChanges(descriptor int, minTransactionID uint64) error {
-	search, treeIDs := new(searchArgument), []uint64{rootTreeID, extentTreeID}
-	err := search.visitItems(descriptor, rootTreeID, 0, func(i item) {
-		if i.itemType == rootItemType && (i.objectID == topSubvolumeID || i.objectID >= firstFreeObjectID && i.objectID <= lastFreeObjectID) {
-			treeIDs = append(treeIDs, i.objectID)
+// ListFreeTreeBlocks returns the device's offsets of the blocks for metadata that are not in use. Writers can change that during the call.
+func ListFreeTreeBlocks(descriptor int) (offsets []int64, _ error) {
+	const extentFlagsOffset, treeBlockFlag = 16, 2
+	isUsed := map[int64]bool{}
+	err := new(searchArgument).visitItems(descriptor, extentTreeID, func(i item) {
+		if i.itemType == metadataItemType || i.itemType == extentItemType && i.readInteger(extentFlagsOffset)&treeBlockFlag != 0 {
+			isUsed[int64(i.objectID)] = true
 		}
 	})
+	groups, groupsErr := listBlockGroups(descriptor)
+	for _, group := range groups {
+		for address := group.logical.Start; group.isMetadata && address < group.logical.End; address += nodeBytes {
+			if !isUsed[address] {
+				offsets = append(offsets, group.deviceOffset+address-group.logical.Start)
+			}
+		}
+	}
+	return offsets, errors.Join(err, groupsErr)
+}
+
+// IsBlockOlder reports whether the free tree block at offset of device has content from transactionID or earlier. That can also be a file's.
+func IsBlockOlder(device io.ReaderAt, offset int64, transactionID uint64) (bool, error) {
+	const transactionOffset = 0x50
+	var block [nodeBytes]byte
+	var uuid [uuidBytes]byte
+	_, blockErr := device.ReadAt(block[:], offset)
+	_, uuidErr := device.ReadAt(uuid[:], superblockOffset+checksumBytes)
+	isNewer := [uuidBytes]byte(block[checksumBytes:]) == uuid && binary.LittleEndian.Uint64(block[transactionOffset:]) > transactionID
+	return !isNewer && block != [nodeBytes]byte{}, errors.Join(blockErr, uuidErr)
+}
+
+// ListPreallocated returns the ascending ranges of the device that files have preallocated and not written: those of the top subvolume, or else of all others.
+func ListPreallocated(descriptor int, isTop bool) ([]Range, error) {
+	const kindOffset, preallocatedKind, addressOffset, startOffset, bytesOffset = 20, 2, 21, 37, 45
+	var err error
+	search, treeIDs := new(searchArgument), []uint64{topSubvolumeID}
+	if !isTop {
+		treeIDs = nil
+		err = search.visitItems(descriptor, rootTreeID, func(i item) {
+			if i.itemType == rootItemType && i.objectID >= firstFreeObjectID && i.objectID <= lastFreeObjectID {
+				treeIDs = append(treeIDs, i.objectID)
+			}
+		})
+	}
 	var logicalRanges []Range
 	for _, treeID := range treeIDs {
-		err = cmp.Or(err, search.visitItems(descriptor, treeID, minTransactionID, func(i item) {
-			if used, isUsed := i.findUsedRange(); isUsed {
-				logicalRanges = append(logicalRanges, used)
+		err = cmp.Or(err, search.visitItems(descriptor, treeID, func(i item) {
+			if i.itemType == fileExtentType && i.data[kindOffset] == preallocatedKind {
+				start := i.readInteger(addressOffset) + i.readInteger(startOffset)
+				logicalRanges = append(logicalRanges, Range{start, start + i.readInteger(bytesOffset)})
 			}
 		}))
 	}
-	ranges, mapErr := mapToDevice(descriptor, logicalRanges)
-	u.ranges = mergeRanges(slices.Concat(u.ranges, ranges, reservedRanges))
-	return errors.Join(err, mapErr)
-}
-
-// ListPreallocated returns the ascending ranges of the device that the files of the top subvolume have preallocated.
-func ListPreallocated(descriptor int) ([]Range, error) {
-	var logicalRanges []Range
-	err := new(searchArgument).visitItems(descriptor, topSubvolumeID, 0, func(i item) {
-		if i.itemType == fileExtentType && i.data[kindOffset] == preallocatedKind {
-			logicalRanges = append(logicalRanges, i.getReferencedRange())
-		}
-	})
 	ranges, mapErr := mapToDevice(descriptor, logicalRanges)
 	return mergeRanges(ranges), errors.Join(err, mapErr)
 }
@@ -155,37 +173,6 @@ func mapToDevice(descriptor int, logicalRanges []Range) (ranges []Range, _ error
 	return ranges, err
 }
 
-// These are the offsets in an item of fileExtentType, and two values at kindOffset.
-const (
-	compressionOffset, kindOffset, addressOffset, diskBytesOffset, startOffset, bytesOffset = 16, 20, 21, 29, 37, 45
-	regularKind, preallocatedKind                                                           = 1, 2
-)
-
-// getReferencedRange returns the part of its uncompressed extent to which an item of fileExtentType refers.
-func (i item) getReferencedRange() Range {
-	start := i.readInteger(addressOffset) + i.readInteger(startOffset)
-	return Range{start, start + i.readInteger(bytesOffset)}
-}
-
-// findUsedRange returns the logical addresses of the tree block or the written content that i describes.
-func (i item) findUsedRange() (_ Range, isUsed bool) {
-	const extentFlagsOffset, treeBlockFlag = 16, 2
-	switch i.itemType {
-	case metadataItemType:
-		return Range{int64(i.objectID), int64(i.objectID) + nodeBytes}, true
-	case extentItemType:
-		return Range{int64(i.objectID), int64(i.objectID + i.offset)}, i.readInteger(extentFlagsOffset)&treeBlockFlag != 0
-	case fileExtentType:
-		if i.data[kindOffset] != regularKind || i.readInteger(addressOffset) == 0 {
-			return Range{}, false
-		} else if address := i.readInteger(addressOffset); i.data[compressionOffset] != 0 {
-			return Range{address, address + i.readInteger(diskBytesOffset)}, true
-		}
-		return i.getReferencedRange(), true
-	}
-	return Range{}, false
-}
-
 func mergeRanges(ranges []Range) []Range {
 	slices.SortFunc(ranges, CompareRanges)
 	merged := ranges[:0]
@@ -197,16 +184,4 @@ func mergeRanges(ranges []Range) []Range {
 		}
 	}
 	return merged
-}
-
-// FindUnused returns the first range from offset on that u lacks. The last one ends at math.MaxInt64.
-func (u *UsedBlocks) FindUnused(offset int64) Range {
-	index, _ := slices.BinarySearchFunc(u.ranges, offset, func(r Range, offset int64) int { return cmp.Compare(r.End-1, offset) })
-	if index < len(u.ranges) && u.ranges[index].Start <= offset {
-		offset, index = u.ranges[index].End, index+1
-	}
-	if index == len(u.ranges) {
-		return Range{offset, math.MaxInt64}
-	}
-	return Range{offset, u.ranges[index].Start}
 }

@@ -137,16 +137,13 @@ func Resize(descriptor int, byteCount int64) error {
 	return err
 }
 
-// Freeze syncs the file system, and blocks every write to its device until Thaw, also after this process has ended.
-func Freeze(descriptor int) error { return callIoctl(descriptor, "FIFREEZE", 0xc0045877, new(int32)) }
-
-// Thaw does nothing unless the file system is frozen.
-func Thaw(descriptor int) error {
-	return ignoreErrno(callIoctl(descriptor, "FITHAW", 0xc0045878, new(int32)), unix.EINVAL)
+// Trim discards the free blocks, except those from which metadata is being allocated.
+func Trim(descriptor int) error {
+	return callIoctl(descriptor, "FITRIM", 0xc0185879, &struct{ start, length, minLength uint64 }{length: math.MaxUint64})
 }
 
 // CommitTransaction makes the blocks that were freed so far available. Unlike syncfs, it consumes no writeback error and waits for no dirty data.
-// Every later change has transactionID or a higher one.
+// No block that was written before the call has a higher ID than transactionID.
 func CommitTransaction(descriptor int) (transactionID uint64, _ error) {
 	if err := callIoctl(descriptor, "BTRFS_IOC_START_SYNC", 0x80089418, &transactionID); err != nil {
 		return 0, err

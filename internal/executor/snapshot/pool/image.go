@@ -23,7 +23,7 @@ import (
 
 // An image is a file with a Btrfs, whose root has the directories SUBVOLUME/LAYER, and the ballast. Its invariants:
 //
-//   - The file has a block for each byte that the file system may use, except with Options.IsSparse.
+//   - The file has a block for each byte that the file system may use, except during a trim and with Options.IsSparse.
 //   - No block of a layer is ever relocated: each later overwrite would need space, which Btrfs has not reserved.
 //   - The file system is in no mount table, so fstrim cannot deallocate it. It lasts as long as this process or an overlay refers to it.
 //   - A subvolume has the quota of one layer, and is reused once it is empty: creating or deleting one costs a transaction commit.
@@ -40,7 +40,7 @@ type image struct {
 	layerCounts     map[string]int
 	emptySubvolumes []string
 
-	// eraseMutex is held while an eraser runs, and keeps the image open and its file from shrinking.
+	// eraseMutex is held during eraseFreedBlocks, and keeps the image open and its file from shrinking.
 	eraseMutex sync.Mutex
 	// resizeMutex serializes the changes of the file's size and allocation, and guards the next three fields.
 	resizeMutex   sync.Mutex
@@ -130,9 +130,7 @@ func (i *image) open() (err error) {
 		return os.NewSyscallError("open the root of the pool", err)
 	}
 	i.limitDirtyBytes()
-	if err := i.thaw(); err != nil {
-		return err
-	} else if err := i.deallocateBallast(); err != nil {
+	if err := i.deallocateBallast(); err != nil {
 		slog.Warn("the pool keeps the disk space of its ballast", "path", i.path, "error", err)
 	}
 	_ = i.fillHoles() // It sets hasHoles. The layers must stay readable on a full disk.
@@ -183,7 +181,7 @@ func (i *image) listLayerNames() (map[string][]string, error) {
 	rootPath, layerNames := snapshot.GetDescriptorPath(i.root), map[string][]string{}
 	subvolumes, err := os.ReadDir(rootPath)
 	for _, subvolume := range subvolumes {
-		if subvolume.Name() == ballastName {
+		if subvolume.Name() == ballastName || subvolume.Name() == fillerName {
 			continue
 		}
 		entries, readErr := os.ReadDir(filepath.Join(rootPath, subvolume.Name()))

@@ -263,7 +263,7 @@ func (p *Pool) EraseFreedBlocks() (err error) {
 		<-deleted
 	}
 	for _, i := range images {
-		err = errors.Join(err, i.eraseFreedBlocks())
+		err = errors.Join(err, i.eraseFreedBlocks(p.closing))
 	}
 	return err
 }

@@ -18,11 +18,6 @@ import (
 	"github.com/quillfern/snapws/internal/platform/btrfs"
 )
 
-func TestMain(m *testing.M) {
-	RunEraserChild()
-	os.Exit(m.Run())
-}
-
 type fixture struct {
 	testing.TB
 	*Pool
