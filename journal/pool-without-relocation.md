@@ -23,7 +23,8 @@ After the trim, the executor lists the free tree blocks from the extent tree, an
 long links, so that Btrfs itself overwrites it. The executor never writes to the image, so no race can harm a layer.
 
 Nothing but its run can safely change a preallocated extent. If one covers old bytes, the purge lists the executor until that range is written or deleted, or its mount ends.
-That wait is unbounded beside a mount that stays for days, and is the price of having no freeze. The unwritten rest of an extent whose file was shortened is not found.
+Later preallocations do not prolong that wait: a first version waited for all of them, and under a stress test never ended.
+It is unbounded beside a mount that stays for days, and is the price of having no freeze. The unwritten rest of an extent whose file was shortened is not found.
 
 ### The freeze
 

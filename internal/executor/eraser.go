@@ -62,6 +62,8 @@ type erasureTask struct {
 	endedPaths []string
 	// keptDirectories are what the unmounts of the workspace's copies could not delete.
 	keptDirectories []snapshot.KeptDirectory
+	// doneTime is when only the freed blocks were left to erase, or zero.
+	doneTime time.Time
 }
 
 type cacheErasure struct {
@@ -237,15 +239,19 @@ func (e *eraser) advanceTasks(ctx context.Context) (err error) {
 		task.endedPaths = slices.DeleteFunc(task.endedPaths, func(path string) bool { _, err := os.Lstat(path); return os.IsNotExist(err) })
 		task.keptDirectories = slices.DeleteFunc(task.keptDirectories, snapshot.KeptDirectory.IsEmptyOrRemoved)
 	}
-	isDone := func(task *erasureTask) bool {
-		return len(task.erasures)+len(task.endedPaths)+len(task.keptDirectories) == 0
+	for _, task := range e.tasks {
+		if task.doneTime.IsZero() && len(task.erasures)+len(task.endedPaths)+len(task.keptDirectories) == 0 {
+			task.doneTime = time.Now()
+		}
 	}
+	isDone := func(task *erasureTask) bool { return !task.doneTime.IsZero() }
 	if slices.ContainsFunc(e.tasks, isDone) {
 		// This comes last, because a task may have waited for a mount to end.
-		if storeErr := errors.Join(e.store.EraseDeleted(ctx), e.backend.EraseFreedBlocks()); storeErr != nil {
+		erasedTime, poolErr := e.backend.EraseFreedBlocks()
+		if storeErr := errors.Join(e.store.EraseDeleted(ctx), poolErr); storeErr != nil {
 			return errors.Join(err, storeErr)
 		}
-		e.tasks = slices.DeleteFunc(e.tasks, isDone)
+		e.tasks = slices.DeleteFunc(e.tasks, func(task *erasureTask) bool { return isDone(task) && !task.doneTime.After(erasedTime) })
 	}
 	return errors.Join(err, e.reportProgress())
 }

@@ -156,3 +156,19 @@ func TestSyncedWorkIsSavedToAForkAfterAnotherMountsFailedWrite(t *testing.T) {
 	_, err = executor.Client.Commit(t.Context(), idle.Path, client.CommitOptions{})
 	require.ErrorIs(t, err, client.ErrBaseDamaged)
 }
+
+func TestNewMountHidesNoWritebackErrorFromAnUnrecoveredMount(t *testing.T) {
+	cluster, executor, d := startOnSmallDisk(t, testcluster.Overlay)
+	parent := cluster.NewDirectory()
+	earlier, err := executor.Client.Mount(t.Context(), "ws", parent+"/run", client.MountOptions{})
+	require.NoError(t, err)
+	loseOverwrite(t, executor, d, earlier.Path+"/lost")
+	executor.Kill()
+	// The file keeps the recovery from opening the mount's parent.
+	require.NoError(t, errors.Join(os.Rename(parent, parent+".moved"), os.WriteFile(parent, nil, 0o644)))
+	executor.Restart()
+	cluster.Mount(executor, "ws", client.MountOptions{})
+	require.NoError(t, errors.Join(os.Remove(parent), os.Rename(parent+".moved", parent)))
+	_, err = executor.Client.Commit(t.Context(), earlier.Path, client.CommitOptions{})
+	require.ErrorIs(t, err, client.ErrBaseDamaged)
+}

@@ -91,6 +91,8 @@ type FlushGroup struct {
 	// poolSyncs is indexed by FlusherConfig.PoolPath.
 	poolSyncs map[string]*poolSyncRecord
 
+	// inherited has the mounts of earlier processes, by FlusherConfig.StateDirectory, until their Flusher is opened.
+	inherited map[string]*inheritedMount
 	// syncfsTimes has the end of the last syncfs of each file system, by Flusher.fileSystemKey.
 	syncfsTimes map[string]time.Time
 
@@ -128,6 +130,11 @@ func (g *FlushGroup) OpenFlusher(config FlusherConfig) (*Flusher, error) {
 		g.poolSyncs[config.PoolPath] = f.poolSyncs
 	}
 	g.flushers[f] = struct{}{}
+	if inherited := g.inherited[config.StateDirectory]; inherited != nil {
+		f.dataLoss.CompareAndSwap(nil, inherited.flusher.dataLoss.Load())
+		inherited.flusher = f
+		delete(g.inherited, config.StateDirectory)
+	}
 	return f, nil
 }
 
@@ -141,19 +148,9 @@ func (g *FlushGroup) clearOldError(fileSystemKey string, root int) {
 	if g.mutex.Unlock(); isRecent {
 		return
 	}
-	err := unix.Syncfs(root)
-	if g.recordSyncfs(fileSystemKey); err != nil {
+	if g.callSyncfs(fileSystemKey, root) != nil {
 		g.syncSharedFileSystems()
 	}
-}
-
-func (g *FlushGroup) recordSyncfs(fileSystemKey string) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.syncfsTimes == nil {
-		g.syncfsTimes = map[string]time.Time{}
-	}
-	g.syncfsTimes[fileSystemKey] = time.Now()
 }
 
 func (g *FlushGroup) listFlushers() []*Flusher {
@@ -246,8 +243,7 @@ func (f *Flusher) SyncFileSystem() error {
 func (f *Flusher) syncFileSystem() error {
 	startTime := time.Now()
 	err := f.useRoot(func(root int) error {
-		err := unix.Syncfs(root)
-		if f.group.recordSyncfs(f.fileSystemKey); err != nil {
+		if err := f.group.callSyncfs(f.fileSystemKey, root); err != nil {
 			return f.MarkDataLost("syncfs: " + err.Error())
 		}
 		return f.CheckIntegrity()

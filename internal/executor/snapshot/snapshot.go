@@ -114,8 +114,9 @@ type Backend interface {
 	PrepareTree(workspaceID id.Workspace, tree manifest.Tree)
 	// Prepare does in advance what the mounts of base share. It is optional.
 	Prepare(base Base)
-	// EraseFreedBlocks returns nil once the backend's own files have no content of the mounts that had ended before the call.
-	EraseFreedBlocks() error
+	// EraseFreedBlocks returns a time such that the backend's own files have no content of the mounts that had ended before it.
+	// That is during the call, or during an earlier one that failed.
+	EraseFreedBlocks() (erasedTime time.Time, _ error)
 	// Mount publishes the snapshot atomically. A failure leaves nothing at the target.
 	Mount(ctx context.Context, spec Spec) (Mount, error)
 	// Recover resumes a mount of an earlier process, with its changes, also after

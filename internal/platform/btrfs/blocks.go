@@ -40,11 +40,11 @@ func (i item) readInteger(offset int) int64 {
 
 // searchArgument is struct btrfs_ioctl_search_args_v2.
 type searchArgument struct {
-	treeID, minObjectID, maxObjectID, minOffset, maxOffset, minTransactionID, maxTransactionID uint64
-	minType, maxType, itemCount, _                                                             uint32
-	_                                                                                          [4]uint64
-	bufferBytes                                                                                uint64
-	buffer                                                                                     [64 << 10]byte
+	treeID, minObjectID, maxObjectID, minOffset, maxOffset, _, maxTransactionID uint64
+	minType, maxType, itemCount, _                                              uint32
+	_                                                                           [4]uint64
+	bufferBytes                                                                 uint64
+	buffer                                                                      [64 << 10]byte
 }
 
 // visitItems calls visit for each item of a tree. item.data is valid during the call.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -47,6 +48,11 @@ func (b *Backend) openPool(directory string, options pool.Options) (err error) {
 	if b.pool, err = pool.Open(config); err != nil {
 		return err
 	}
+	for _, mountID := range b.state.InheritedIDs {
+		if imagePath := b.pool.FindImagePath(mountID.String()); imagePath != "" {
+			b.flushers.AddInheritedMount(b.state.GetPath(mountID), imagePath)
+		}
+	}
 	// Stored mounts must open also without a pool. Each new mount then tries to create it.
 	if err := b.pool.Prepare(); err != nil && len(b.state.InheritedIDs) == 0 {
 		return fmt.Errorf("%w: %w", ErrUnsupported, err)
@@ -59,7 +65,7 @@ func (b *Backend) openPool(directory string, options pool.Options) (err error) {
 func hasUpperLayer(spec snapshot.Spec) bool { return !spec.ReadOnly || spec.IsUpdatable }
 
 // EraseFreedBlocks implements snapshot.Backend.
-func (b *Backend) EraseFreedBlocks() error {
+func (b *Backend) EraseFreedBlocks() (time.Time, error) {
 	b.reaper.closePins()
 	return b.pool.EraseFreedBlocks()
 }

@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -236,7 +237,7 @@ func (*Backend) PrepareTree(id.Workspace, manifest.Tree) {}
 func (*Backend) DropLayers(id.Workspace) {}
 
 // EraseFreedBlocks implements snapshot.Backend. Copies share no file.
-func (*Backend) EraseFreedBlocks() error { return nil }
+func (*Backend) EraseFreedBlocks() (time.Time, error) { return time.Now(), nil }
 
 // RetireSegment implements snapshot.Backend. Copies do not depend on segments.
 func (b *Backend) RetireSegment(string) {}

@@ -50,7 +50,7 @@ func TestSpaceBeforeALiveFileIsReturned(t *testing.T) {
 	require.Positive(t, live.image.ballastBytes.Load())
 
 	// Every block that the layer can reach is allocated, also after an erasure and a restart.
-	require.NoError(t, f.EraseFreedBlocks())
+	f.eraseAll()
 	live = f.remount("live")[0]
 	f.requireAllocated()
 	f.preallocateFiles(live, 16)

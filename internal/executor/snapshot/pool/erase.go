@@ -7,11 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -29,34 +31,62 @@ const (
 	fillerRoundsPerTrim, maxFillerRounds = 8, 1024
 )
 
-// eraseFreedBlocks returns nil once the file has no content of an ended layer.
-func (i *image) eraseFreedBlocks(ctx context.Context) (err error) {
+// A pendingErasure began at startTime, and waits for ranges: preallocated ones that covered earlier content at each of its trims.
+// Later preallocations do not prolong it, so it ends although new runs keep making them.
+type pendingErasure struct {
+	startTime time.Time
+	ranges    []btrfs.Range
+}
+
+// eraseFreedBlocks returns the time before which the layers ended whose content the file no longer has.
+// That is startTime, or the startTime of an earlier call that had to wait. Layers that ended before startTime must be deleted.
+func (i *image) eraseFreedBlocks(ctx context.Context, startTime time.Time) (erasedTime time.Time, _ error) {
 	i.eraseMutex.Lock()
 	defer i.eraseMutex.Unlock()
 	if i.file == nil || i.isDeleted() {
-		return nil
+		return startTime, nil
 	} else if deletionErr := i.deletionErr.Load(); deletionErr != nil {
-		return fmt.Errorf("%q has files of an ended mount until the executor restarts: %w", i.path, *deletionErr)
-	} else if !i.hasFreedBlocks.Swap(false) {
-		return nil
+		return time.Time{}, fmt.Errorf("%q has files of an ended mount until the executor restarts: %w", i.path, *deletionErr)
 	}
-	defer func() {
-		if err != nil {
-			i.hasFreedBlocks.Store(true)
+	pending := i.pendingErasure
+	if pending == nil && !i.hasFreedBlocks.Swap(false) {
+		return startTime, nil
+	} else if pending == nil {
+		pending = &pendingErasure{startTime, []btrfs.Range{{End: math.MaxInt64}}}
+		i.pendingErasure = pending
+	}
+	if err := i.advanceErasure(ctx, pending); err != nil {
+		return time.Time{}, err
+	} else if len(pending.ranges) > 0 {
+		return time.Time{}, apierror.New(apierror.Busy,
+			"%q has earlier content under a mount's preallocated file, until that is written, deleted or unmounted", i.path)
+	}
+	i.pendingErasure = nil
+	if !i.hasFreedBlocks.Load() {
+		return startTime, nil
+	}
+	return pending.startTime, nil
+}
+
+// advanceErasure narrows pending.ranges. It does not trim while they are unchanged.
+func (i *image) advanceErasure(ctx context.Context, pending *pendingErasure) error {
+	if isFirst := pending.ranges[0].End == math.MaxInt64; !isFirst {
+		if ranges, err := i.listUnerasedRanges(pending.ranges); err != nil || slices.Equal(ranges, pending.ranges) {
+			return err
 		}
-	}()
-	// The first check spares the trim while a purge waits.
-	if err := i.checkPreallocatedBlocks(); err != nil {
-		return err
 	}
 	transactionID, err := i.trimFreeBlocks()
 	if err == nil {
 		err = i.overwriteFreeTreeBlocks(ctx, transactionID)
 	}
-	if err == nil {
-		err = i.checkPreallocatedBlocks()
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, i.file.Sync())
+	ranges, err := i.listUnerasedRanges(pending.ranges)
+	if err = errors.Join(err, i.file.Sync()); err == nil {
+		pending.ranges = ranges
+	}
+	return err
 }
 
 // trimFreeBlocks punches them out of the file, and allocates them again. A loop device has no other way to zero them,
@@ -81,7 +111,8 @@ func (i *image) overwriteFreeTreeBlocks(ctx context.Context, transactionID uint6
 	offsets, err := btrfs.ListFreeTreeBlocks(i.root)
 	for round := 1; err == nil; round++ {
 		offsets = slices.DeleteFunc(offsets, func(offset int64) bool {
-			if dataOffset, seekErr := unix.Seek(int(i.file.Fd()), offset, unix.SEEK_DATA); errors.Is(seekErr, unix.ENXIO) || seekErr == nil && dataOffset >= offset+btrfs.TreeBlockBytes {
+			dataOffset, seekErr := unix.Seek(int(i.file.Fd()), offset, unix.SEEK_DATA)
+			if errors.Is(seekErr, unix.ENXIO) || seekErr == nil && dataOffset >= offset+btrfs.TreeBlockBytes {
 				return true
 			}
 			isOlder, readErr := btrfs.IsBlockOlder(i.file, offset, transactionID)
@@ -113,28 +144,38 @@ func (i *image) writeFiller(linkCount int) error {
 	return errors.Join(err, commitErr, snapshot.RemoveTree(i.root, fillerName))
 }
 
-// checkPreallocatedBlocks fails while a layer has preallocated blocks that were not zero. Only that layer's run can overwrite or free them.
-func (i *image) checkPreallocatedBlocks() error {
-	const bufferBytes = 1 << 20
-	ranges, err := btrfs.ListPreallocated(i.root, false)
-	if err != nil {
-		return err
-	}
-	buffer := make([]byte, bufferBytes)
-	for _, r := range ranges {
-		for offset := r.Start; offset < r.End; offset += bufferBytes {
-			if offset, err = unix.Seek(int(i.file.Fd()), offset, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) || err == nil && offset >= r.End {
-				break
-			} else if err != nil {
-				return os.NewSyscallError("lseek", err)
-			}
-			content := buffer[:min(bufferBytes, r.End-offset)]
-			if _, err := i.file.ReadAt(content, offset); err != nil {
-				return err
-			} else if bytes.Count(content, []byte{0}) != len(content) {
-				return apierror.New(apierror.Busy, "%q has earlier content under a mount's preallocated file, until that is written, deleted or unmounted", i.path)
-			}
+// listUnerasedRanges returns the parts of the ascending candidates that a layer has preallocated over other bytes than zeros.
+// Only that layer's run can overwrite or free them.
+func (i *image) listUnerasedRanges(candidates []btrfs.Range) (unerased []btrfs.Range, err error) {
+	preallocated, err := btrfs.ListPreallocated(i.root, false)
+	buffer := make([]byte, 1<<20)
+	for err == nil && len(preallocated) > 0 && len(candidates) > 0 {
+		common := btrfs.Range{Start: max(preallocated[0].Start, candidates[0].Start), End: min(preallocated[0].End, candidates[0].End)}
+		var hasContent bool
+		if hasContent, err = i.hasContent(common, buffer); hasContent {
+			unerased = append(unerased, common)
+		}
+		if preallocated[0].End == common.End {
+			preallocated = preallocated[1:]
+		} else {
+			candidates = candidates[1:]
 		}
 	}
-	return nil
+	return unerased, err
+}
+
+// hasContent reports whether the file has other bytes than zeros in r, which may be empty.
+func (i *image) hasContent(r btrfs.Range, buffer []byte) (_ bool, err error) {
+	for offset := r.Start; offset < r.End; offset += int64(len(buffer)) {
+		if offset, err = unix.Seek(int(i.file.Fd()), offset, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) || err == nil && offset >= r.End {
+			break
+		} else if err != nil {
+			return false, os.NewSyscallError("lseek", err)
+		}
+		content := buffer[:min(int64(len(buffer)), r.End-offset)]
+		if _, err := i.file.ReadAt(content, offset); err != nil || bytes.Count(content, []byte{0}) != len(content) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }

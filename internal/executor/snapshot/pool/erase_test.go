@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -31,6 +32,14 @@ func (f *fixture) deleteMarkedLayer() (marker []byte) {
 	_, err = btrfs.CommitTransaction(l.image.root)
 	require.NoError(f, err)
 	return []byte(text)
+}
+
+// eraseAll requires that one call erases every ended layer.
+func (f *fixture) eraseAll() {
+	startTime := time.Now()
+	erasedTime, err := f.EraseFreedBlocks()
+	require.NoError(f, err)
+	require.False(f, erasedTime.Before(startTime))
 }
 
 func (f *fixture) hasInImage(marker []byte) bool {
@@ -59,9 +68,19 @@ func TestErasureWaitsForPreallocatedBlocks(t *testing.T) {
 	defer file.Close()
 	require.NoError(t, errors.Join(unix.Fallocate(int(file.Fd()), 0, 0, 256<<10), file.Sync()))
 	require.True(t, f.hasInImage(marker))
-	require.ErrorContains(t, f.EraseFreedBlocks(), "preallocated")
-	require.NoError(t, file.Truncate(0))
-	require.NoError(t, f.EraseFreedBlocks())
+	startTime := time.Now()
+	for range 2 {
+		_, err = f.EraseFreedBlocks()
+		require.ErrorContains(t, err, "preallocated")
+	}
+	// A later run's preallocation over later content does not prolong the wait.
+	f.deleteMarkedLayer()
+	laterTime := time.Now()
+	later, err := os.Create(getFilePath(l, "later"))
+	require.NoError(t, errors.Join(err, unix.Fallocate(int(later.Fd()), 0, 0, 256<<10), later.Sync(), later.Close(), file.Truncate(0)))
+	erasedTime, err := f.EraseFreedBlocks()
+	require.NoError(t, err)
+	require.WithinRange(t, erasedTime, startTime, laterTime)
 	require.False(t, f.hasInImage(marker))
 	f.requireAllocated()
 }
@@ -75,7 +94,7 @@ func TestOverwritesNeedNoSpaceAfterAnErasureOrAShrink(t *testing.T) {
 	_, err := f.appendBlocks(getFilePath(l, "database"), make([]byte, fileBytes), fileBytes)
 	require.NoError(t, err)
 	f.deleteLayer(ended)
-	require.NoError(t, f.EraseFreedBlocks())
+	f.eraseAll()
 	usage, err := btrfs.GetDeviceUsage(l.image.root)
 	require.NoError(t, err)
 	l.image.resizeMutex.Lock()
@@ -135,7 +154,7 @@ func TestErasureBesideWritersKeepsTheirContent(t *testing.T) {
 	}
 	for range 2 {
 		marker := f.deleteMarkedLayer()
-		require.NoError(t, f.EraseFreedBlocks())
+		f.eraseAll()
 		require.False(t, f.hasInImage(marker))
 	}
 	stopWriters()

@@ -42,6 +42,8 @@ type image struct {
 
 	// eraseMutex is held during eraseFreedBlocks, and keeps the image open and its file from shrinking.
 	eraseMutex sync.Mutex
+	// pendingErasure is nil unless the last eraseFreedBlocks failed. eraseMutex guards it.
+	pendingErasure *pendingErasure
 	// resizeMutex serializes the changes of the file's size and allocation, and guards the next three fields.
 	resizeMutex   sync.Mutex
 	ballastRanges []btrfs.Range

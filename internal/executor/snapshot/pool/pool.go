@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -233,6 +234,16 @@ func (p *Pool) findLayer(name string) (*Layer, error) {
 	return l, p.mountImage(l.image)
 }
 
+// FindImagePath returns Layer.GetImagePath without mounting that image, or "" for an unknown name.
+func (p *Pool) FindImagePath(name string) string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if l := p.layers[name]; l != nil {
+		return l.GetImagePath()
+	}
+	return ""
+}
+
 // EndLayer calls MarkEnded on a layer that was not reopened, and returns it. It returns nil for an unknown name.
 func (p *Pool) EndLayer(name string) *Layer {
 	l, _ := p.findLayer(name) // An image that cannot be mounted is deleted with its last layer.
@@ -242,8 +253,10 @@ func (p *Pool) EndLayer(name string) *Layer {
 	return l
 }
 
-// EraseFreedBlocks returns nil once no image has content or names of the layers that had ended before the call.
-func (p *Pool) EraseFreedBlocks() (err error) {
+// EraseFreedBlocks returns a time such that no image has content or names of the layers that had ended before it.
+// That is the start of the call, or of an earlier one that failed.
+func (p *Pool) EraseFreedBlocks() (erasedTime time.Time, err error) {
+	startTime := time.Now()
 	var deletions []chan struct{}
 	p.mutex.Lock()
 	images := slices.Collect(maps.Values(p.images))
@@ -257,15 +270,19 @@ func (p *Pool) EraseFreedBlocks() (err error) {
 	}
 	p.mutex.Unlock()
 	if err != nil {
-		return err
+		return time.Time{}, err
 	}
 	for _, deleted := range deletions {
 		<-deleted
 	}
+	erasedTime = startTime
 	for _, i := range images {
-		err = errors.Join(err, i.eraseFreedBlocks(p.closing))
+		imageTime, imageErr := i.eraseFreedBlocks(p.closing, startTime)
+		if err = errors.Join(err, imageErr); imageTime.Before(erasedTime) {
+			erasedTime = imageTime
+		}
 	}
-	return err
+	return erasedTime, err
 }
 
 // Close deletes an image without layers. The others stay mounted as long as an overlay uses them, and cannot grow until the next Open.

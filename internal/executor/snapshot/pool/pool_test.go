@@ -122,7 +122,7 @@ func TestRandomOperationsKeepLimitsContentAndAllocation(t *testing.T) {
 					delete(layers, name)
 					endedNames = append(endedNames, name)
 				case operation < 11:
-					require.NoError(t, f.EraseFreedBlocks())
+					f.eraseAll()
 					content, err := os.ReadFile(f.current.path)
 					require.NoError(t, err)
 					for _, ended := range endedNames {
