@@ -157,18 +157,27 @@ func TestSyncedWorkIsSavedToAForkAfterAnotherMountsFailedWrite(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrBaseDamaged)
 }
 
+// The recovery fails after it has opened the mount, or with isReplaced before that.
 func TestNewMountHidesNoWritebackErrorFromAnUnrecoveredMount(t *testing.T) {
-	cluster, executor, d := startOnSmallDisk(t, testcluster.Overlay)
-	parent := cluster.NewDirectory()
-	earlier, err := executor.Client.Mount(t.Context(), "ws", parent+"/run", client.MountOptions{})
-	require.NoError(t, err)
-	loseOverwrite(t, executor, d, earlier.Path+"/lost")
-	executor.Kill()
-	// The file keeps the recovery from opening the mount's parent.
-	require.NoError(t, errors.Join(os.Rename(parent, parent+".moved"), os.WriteFile(parent, nil, 0o644)))
-	executor.Restart()
-	cluster.Mount(executor, "ws", client.MountOptions{})
-	require.NoError(t, errors.Join(os.Remove(parent), os.Rename(parent+".moved", parent)))
-	_, err = executor.Client.Commit(t.Context(), earlier.Path, client.CommitOptions{})
-	require.ErrorIs(t, err, client.ErrBaseDamaged)
+	for _, isReplaced := range []bool{false, true} {
+		t.Run(fmt.Sprint("replaced=", isReplaced), func(t *testing.T) {
+			cluster, executor, d := startOnSmallDisk(t, testcluster.Overlay)
+			parent := cluster.NewDirectory()
+			earlier, err := executor.Client.Mount(t.Context(), "ws", parent+"/run", client.MountOptions{})
+			require.NoError(t, err)
+			loseOverwrite(t, executor, d, earlier.Path+"/lost")
+			executor.Kill()
+			require.NoError(t, os.Rename(parent, parent+".moved"))
+			if isReplaced {
+				require.NoError(t, os.WriteFile(parent, nil, 0o644))
+			}
+			executor.Restart()
+			cluster.Mount(executor, "ws", client.MountOptions{})
+			testcluster.WaitUntil(t, "the parent is back", func() bool { // A recovery creates it again.
+				return os.RemoveAll(parent) == nil && os.Rename(parent+".moved", parent) == nil
+			})
+			_, err = executor.Client.Commit(t.Context(), earlier.Path, client.CommitOptions{})
+			require.ErrorIs(t, err, client.ErrBaseDamaged)
+		})
+	}
 }

@@ -91,8 +91,8 @@ type FlushGroup struct {
 	// poolSyncs is indexed by FlusherConfig.PoolPath.
 	poolSyncs map[string]*poolSyncRecord
 
-	// inherited has the mounts of earlier processes, by FlusherConfig.StateDirectory, until their Flusher is opened.
-	inherited map[string]*inheritedMount
+	// inherited has, by FlusherConfig.StateDirectory, the last Flusher of each mount of AddInheritedMount. It may be closed, or only record a loss.
+	inherited map[string]*Flusher
 	// syncfsTimes has the end of the last syncfs of each file system, by Flusher.fileSystemKey.
 	syncfsTimes map[string]time.Time
 
@@ -130,10 +130,9 @@ func (g *FlushGroup) OpenFlusher(config FlusherConfig) (*Flusher, error) {
 		g.poolSyncs[config.PoolPath] = f.poolSyncs
 	}
 	g.flushers[f] = struct{}{}
-	if inherited := g.inherited[config.StateDirectory]; inherited != nil {
-		f.dataLoss.CompareAndSwap(nil, inherited.flusher.dataLoss.Load())
-		inherited.flusher = f
-		delete(g.inherited, config.StateDirectory)
+	if previous := g.inherited[config.StateDirectory]; previous != nil {
+		f.dataLoss.CompareAndSwap(nil, previous.dataLoss.Load())
+		g.inherited[config.StateDirectory] = f
 	}
 	return f, nil
 }
