@@ -252,9 +252,14 @@ func (s State) newRebasedError() error {
 	return err
 }
 
+// hasGeneration reports whether outcome, which may be nil, has saved anything. The generation in the result of any other is only its base.
+func hasGeneration(outcome *pb.CommitOutcome) bool {
+	return outcome.GetResponse().GetChanged() || outcome.GetToFork() != ""
+}
+
 // addOutcome names, in the error of a commit, a previous commit that was applied. outcome may be nil.
 func addOutcome(err error, outcome *pb.CommitOutcome) error {
-	if outcome == nil {
+	if !hasGeneration(outcome) {
 		return err
 	}
 	response := outcome.GetResponse()

@@ -81,10 +81,13 @@ func (s State) acknowledge(ticket string) (State, []Effect) {
 // abortRequest retains the outcome, so that a repeat after a lost reply gets the same answer.
 func (s State) abortRequest() (State, []Effect) {
 	var reply Reply
-	if response := s.outcome.GetResponse(); s.outcome != nil {
+	if response := s.outcome.GetResponse(); hasGeneration(s.outcome) {
 		err := apierror.New(apierror.AlreadyExists, "a commit of %q was applied as generation %d of %q, and cannot be aborted; `snapws commit` reports its result",
 			s.directory, response.GetGeneration(), response.GetWorkspace())
 		err.CommittedGeneration, reply.Err = response.GetGeneration(), err
+	} else if s.outcome != nil {
+		reply.Err = apierror.New(apierror.AlreadyExists,
+			"a commit of %q saved nothing, but has used its request ID, and cannot be aborted; `snapws commit` saves the mount's changes", s.directory)
 	}
 	switch s.phase {
 	case Pending:

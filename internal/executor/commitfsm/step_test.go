@@ -102,6 +102,17 @@ func TestDelayedCommitOfAnAbortedRequestIsRejected(t *testing.T) {
 	require.Zero(t, w.jobGeneration)
 }
 
+func TestErrorsNameOnlyAGenerationThatTheCommitMade(t *testing.T) {
+	for isChanged, expected := range map[bool]uint64{false: 0, true: 7} {
+		outcome := &pb.CommitOutcome{Response: &pb.CommitResponse{Generation: 7, Changed: isChanged}}
+		_, effects := Step(State{phase: Applied, outcome: outcome}, Abort{})
+		abortErr := apierror.From(effects[0].(Reply).Err)
+		require.Equal(t, apierror.AlreadyExists, abortErr.Code)
+		require.Equal(t, expected, abortErr.CommittedGeneration)
+		require.Equal(t, expected, apierror.From(addOutcome(errUnknown, outcome)).CommittedGeneration)
+	}
+}
+
 func TestStatesOfEarlierReleases(t *testing.T) {
 	conflict, response := &pb.Error{Code: string(apierror.Conflict)}, &pb.CommitResponse{Generation: 7, Replayed: true}
 	command := &pb.Command{RequestId: []byte("first"), RequestKey: "job", Operation: &pb.Command_Commit{Commit: &pb.Commit{}}}
