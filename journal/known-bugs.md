@@ -48,6 +48,7 @@ Mounts:
 - Killing the device server while it holds an ended mount with waiting reads may leave it unkillable.
 - A lazy mount that had been read completely gave `EIO` once, after executor kills, an expired lease and collection.
 - Lazy mounts that had been read completely once stayed `complete: false` for 15 s after an executor was killed.
+- A mount in a full pool once failed to recover with an error of a Btrfs `ioctl`, and recovered later.
 - An executor was once not ready for 120 s after a fault. Its log was not kept.
 
 Commits and checkpoints:
@@ -56,6 +57,8 @@ Commits and checkpoints:
 - With `incremental` and no `outDir`, `tsc`'s `.tsbuildinfo` is omitted while its JavaScript is saved.
 - A `git switch` that creates a directory again may make it a replaced one, so that two jobs' untracked files there conflict.
 - After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.
+- In a recorded load, a merge conflicted as a possible move because another run's file, in another directory, had equal content.
+- In that load, eight runs that reached a short `--timeout` named a `kept_path` whose unmount then completed, and one `log --timeout 1s` printed its whole result and exited 75.
 - Kept copies whose unmount had timed out once kept their TTL.
 
 Storage and operations:
