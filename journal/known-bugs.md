@@ -18,7 +18,6 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - A majority that returns without its logs [continues without the override](bugs/empty-majority-is-not-fenced.md) (E5).
 - A file that was edited and then rotated is [dropped by `--theirs` without `--deletions`](bugs/choice-drops-a-rotated-file.md).
 - A rebase on a private branch [exits 3](../docs/git.md#private-checkouts) once the workspace's branch has a new commit.
-- A running commit takes about 1.8 kB of memory for each change, under no budget. [Four other costs of a request](request-budgets.md#what-is-not-bounded) have none either.
 - `check` [passes a named path that was changed and changed back](bugs/check-passes-a-directory-conflict.md), which `--require-unchanged` refuses.
 - A rerun [repeats the commits that its command made](../docs/reservations.md#reruns), unless they have request IDs.
 - `commit --path` that merges a file exits 3 on an unselected file that both sides deleted.
@@ -28,6 +27,7 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - A `put` of a new wrapper around a consumed reader [saves only the remaining bytes](bugs/repeated-put-saves-an-empty-file.md).
 - Before format version 5, a keyed `restore` that fails twice [can return a generation with another time](bugs/restore-keeps-a-concurrent-modification-time.md).
 - A repeat [lists only 1,024 dropped times](bugs/skipped-omits-yielded-times.md).
+- Costly path rules and the TOML parser [take unbounded time](request-budgets.md#what-is-not-bounded) on an executor or gateway.
 - An executor that is paused or cut off while every storage node is replaced [needs a new `members.json`](bugs/executors-miss-a-quick-replacement.md) (E13).
 - A `--lazy` mount that starts [while the device server is paused](bugs/paused-device-server-stalls-mounts.md) can delay a download of its workspace.
 - After an executor's disk is lost, a mount point [denies access](bugs/mount-point-stays-closed.md) until the next mount there.
@@ -57,8 +57,6 @@ Commits and checkpoints:
 - With `incremental` and no `outDir`, `tsc`'s `.tsbuildinfo` is omitted while its JavaScript is saved.
 - A `git switch` that creates a directory again may make it a replaced one, so that two jobs' untracked files there conflict.
 - After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.
-- In a recorded load, a merge conflicted as a possible move because another run's file, in another directory, had equal content.
-- In that load, eight runs that reached a short `--timeout` named a `kept_path` whose unmount then completed, and one `log --timeout 1s` printed its whole result and exited 75.
 - Kept copies whose unmount had timed out once kept their TTL.
 
 Storage and operations:

@@ -194,3 +194,15 @@ func TestLaterForkMergeIgnoresAnUndoneChange(t *testing.T) {
 		return nil
 	})
 }
+
+func TestTouchedFileWithTheContentOfADeletedOneConflicts(t *testing.T) {
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
+	f.createWorkspace("ws", map[string]string{"own/note": "equal", "other/note": "equal"})
+	directory := f.mountWorkspace("ws")
+	testcluster.RunTool(t, "sh", "-ec", `cd "$0"; rm own/note; touch -d 2001-01-01 other/note`, directory)
+	f.commitFile("other/note", "changed")
+	expectedfailure.Run(t, "equal-content-counts-as-a-move", `"other/note": changed by`, func() error {
+		_, err := f.client.Commit(t.Context(), directory, client.CommitOptions{})
+		return err
+	})
+}
