@@ -49,6 +49,7 @@ Mounts:
 - A lazy mount that had been read completely gave `EIO` once, after executor kills, an expired lease and collection.
 - Lazy mounts that had been read completely once stayed `complete: false` for 15 s after an executor was killed.
 - A mount in a full pool once failed to recover with an error of a Btrfs `ioctl`, and recovered later.
+- On 6d97976, a default mount stayed `complete: false` after a rebase during its download and the collection of its former base, in 3 of 3 trials.
 - An executor was once not ready for 120 s after a fault. Its log was not kept.
 
 Commits and checkpoints:
@@ -56,6 +57,9 @@ Commits and checkpoints:
 - A rerun's commit is admitted on all of its paths, so it can cost the holder of another path a third execution (X20).
 - With `incremental` and no `outDir`, `tsc`'s `.tsbuildinfo` is omitted while its JavaScript is saved.
 - A `git switch` that creates a directory again may make it a replaced one, so that two jobs' untracked files there conflict.
+- On 6d97976, after an expired lease, `rebase --merge union` conflicted on a file that the mount had committed before, because the common ancestor was collected.
+- Jobs conflicted once each on `node_modules` below another ignored directory, and after `git switch --orphan`.
+- After one failed `Put`, Go may refuse a `tar.Reader` or a reset `bufio.Reader` that has new content.
 - After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.
 - Kept copies whose unmount had timed out once kept their TTL.
 
@@ -65,11 +69,12 @@ Storage and operations:
 - A full identity directory on a copy-on-write file system may still stop a node at a membership change.
 - Receipts are not authenticated, so an executor that forges one may keep nodes `recovering` until its workspace is deleted and collected.
 - With a quota of 120 MB on all three nodes, a cluster stopped twice. The fault suite stalled once under heavy load after a stop, a power loss and a pause; its logs were not kept.
-- A revoked executor passed `/readyz` once. A duplicated identity that starts within 5 s of an election can release pins once.
+- A duplicated identity that starts within 5 s of an election can release pins once.
 - An executor whose data directory's device number changes, and changes back within seconds, counts as duplicated for 30 s.
+- A storage node at its limit of descriptors may refuse its peers too. A snapshot download may end while the sender skips deleted keys for over 3 s.
 - One `cluster add` took 23 s after `declare-lost`.
 - The memory that an accepted commit of 16 MB takes is unmeasured.
 
 [earlier-findings.md](earlier-findings.md) has a verdict on each older caveat and loosened test.
 
-Not tried: real S3, clock steps against the check for torn files, ext4 without a journal, and the Go client under faults.
+Not tried: real S3, clock steps against the check for torn files, and ext4 without a journal.
