@@ -12,4 +12,4 @@
 
 **Cost.** A sender that was only paused stages its commit again.
 
-**Test.** `TestIdleStageDoesNotMakeOutputsStale`.
+**Test.** `TestIdleStageDoesNotMakeOutputsStale`. The random histories of `internal/storage/state` failed on 8 seeds until their model had this rule.

@@ -70,6 +70,8 @@ type modelCommit struct {
 	batches []*pb.Command
 	// wasRefusable means that the model refused the commit at some time after it joined the queue.
 	wasRefusable bool
+	// stepClock is the time of its last step in the queue.
+	stepClock int64
 }
 
 type model struct {
@@ -313,6 +315,7 @@ func (m *model) startCommit(mount *modelMount) {
 
 func (m *model) commitDirect(commit *modelCommit) {
 	commit.command.GetCommit().Payload.Delta = m.buildDelta(commit.mount, commit.changes)
+	m.abortIdleStages(commit)
 	result := m.Step(commit.command)
 	m.checkResult(commit, result)
 	repeated := m.Step(commit.command)
@@ -357,6 +360,7 @@ func (m *model) publishBatch(commit *modelCommit) {
 		m.queue, commit.wasRefusable = append(m.queue, commit), !isAccepted
 	}
 	first, result := m.queue[0], m.Step(commit.command)
+	first.stepClock, commit.stepClock = m.GetClock(), m.GetClock()
 	if first != commit {
 		require.True(m.T, result.InProgress, result.Error)
 		m.outcomes["step for another stage"]++
@@ -547,7 +551,7 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 		})
 	}
 	t.Log(outcomes)
-	require.Len(t, outcomes, 14, "some outcome never occurred")
+	require.Len(t, outcomes, 15, "some outcome never occurred")
 }
 
 // During an upgrade both builds apply the log, so a rule of version 5 must change nothing before it is active.

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -57,4 +60,15 @@ func (m *model) adjustTime(mount *modelMount, old, change manifest.Entry) manife
 		}
 	}
 	return change
+}
+
+// abortIdleStages requires that a direct commit with outputs first aborts each stage at the front of the queue that has made no step for 4 s.
+func (m *model) abortIdleStages(commit *modelCommit) {
+	hasOutputs := slices.ContainsFunc(commit.changes, func(change manifest.Entry) bool { return getModelRole(change) == pb.ChangeRole_CHANGE_ROLE_REGENERABLE })
+	for hasOutputs && len(m.queue) > 0 && m.GetClock()-m.queue[0].stepClock >= int64(4*time.Second) {
+		require.True(m.T, m.Step(commit.command).InProgress)
+		require.Equal(m.T, string(apierror.UploadExpired), m.Step(m.queue[0].command).Error.GetCode())
+		m.queue[0].mount.pending, m.queue = nil, m.queue[1:]
+		m.outcomes["idle stage"]++
+	}
 }
