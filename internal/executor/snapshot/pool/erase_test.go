@@ -152,7 +152,7 @@ func TestErasureBesideWritersKeepsTheirContent(t *testing.T) {
 			}
 		})
 	}
-	for range 2 {
+	for range 4 {
 		marker := f.deleteMarkedLayer()
 		f.eraseAll()
 		require.False(t, f.hasInImage(marker))
