@@ -16,15 +16,12 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - An upload whose input ends up to 1 s before its timeout [can be `unavailable`](bugs/python-put-outlasts-its-timeout.md) with healthy storage.
 - An ended Python mount or `KeepRenewed` [still acts on the next mount at its path](bugs/block-exit-unmounted-a-successor.md) under an earlier release's executor. Under any, its lock can delay that mount's cleanup and expiry for a minute.
 - A majority that returns without its logs [continues without the override](bugs/empty-majority-is-not-fenced.md) (E5).
-- A file that was edited and then rotated is [dropped by `--theirs` without `--deletions`](bugs/choice-drops-a-rotated-file.md).
 - A rebase on a private branch [exits 3](../docs/git.md#private-checkouts) once the workspace's branch has a new commit.
 - `check` [passes a named path that was changed and changed back](bugs/check-passes-a-directory-conflict.md), which `--require-unchanged` refuses.
-- A rerun [repeats the commits that its command made](../docs/reservations.md#reruns), unless they have request IDs.
 - `commit --path` that merges a file exits 3 on an unselected file that both sides deleted.
 - `diff --checkpoint` [shows a merged file of a Git directory as added](bugs/proposal-diff-omits-a-change.md).
 - A run with an expired token [can lose its mount](bugs/expired-token-unmounts-a-running-run.md) if it cannot open the mount's parent directory.
 - An executor of 6d97976 [ignores the `--save` paths of a failed run](bugs/failed-run-deletes-the-output-that-it-must-save.md), and sends no ID [against a rollback](bugs/earlier-mount-overwrites-a-commit-after-a-rollback.md).
-- A `put` of a new wrapper around a consumed reader [saves only the remaining bytes](bugs/repeated-put-saves-an-empty-file.md).
 - Before format version 5, a keyed `restore` that fails twice [can return a generation with another time](bugs/restore-keeps-a-concurrent-modification-time.md).
 - A repeat [lists only 1,024 dropped times](bugs/skipped-omits-yielded-times.md).
 - Costly path rules and the TOML parser [take unbounded time](request-budgets.md#what-is-not-bounded) on an executor or gateway.

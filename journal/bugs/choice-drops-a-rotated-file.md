@@ -1,6 +1,6 @@
 # `--theirs` dropped a rotated file
 
-- **Status:** fixed.
+- **Status:** fixed, but open for a file that was also edited: `TestChoiceDropsAFileThatWasEditedAndRotated` is its expected failure.
 - **Found by:** an independent tester (a model).
 - **Symptom:** After `mv log log.1; echo new > log`, `rebase --theirs log.1` dropped the old log without `--deletions`.
 - **Cause:** Only a deleted path counted as a source, and not an overwritten one.

@@ -1,6 +1,6 @@
 # The repeat of a failed `put` saved an empty file
 
-- **Status:** fixed.
+- **Status:** fixed, but open for a new wrapper: `TestPutOfANewWrapperAroundAConsumedReaderIsTruncated` is its expected failure.
 - **Found by:** an independent tester (a model).
 - **Symptom:** Python's `put` raised `UnavailableError`, and its repeat with the same file object committed no bytes.
 - **Cause:** The first call had read the object to its end.
