@@ -8,8 +8,9 @@ A test that failed once is a bug, so each failure has its cause here. The runs h
 | 9744961 | `TestRepeatDoesNotReportALostOutcome` | The fix for a deleted fork that blocked its mount also dropped the outcome for a repeat of that commit. | The repeat keeps it. |
 | 9744961 | `test_resumed_run_does_not_take_an_earlier_answer_for_its_own` | A plain commit after an unacknowledged fork now exits 1 once, and Python's `run` raised there. | It repeats the commit. |
 | b70cf75 | `TestRandomHistoriesMatchTheModel`, `TestRandomForkFamiliesMatchTheModel` | The model lacked the new rule that [aborts an idle stage](bugs/abandoned-stage-drops-outputs-of-later-commits.md). These tests need the tag, and had not been run with the change. | The model has the rule, with its own clock. |
+| ac06d57 | `TestReadsSurviveKillsOfAnyOneProcess` | [Unknown.](bugs/open-fails-after-a-kill-of-the-device-server.md) | None. |
 
-None was intermittent.
+Only the last is intermittent.
 
 ## Load
 
