@@ -1,7 +1,11 @@
 # An `open` failed with `EIO` after a kill of the device server
 
-- **Status:** open. The cause is unknown, and no fix has been tried.
-- **Found by:** `TestReadsSurviveKillsOfAnyOneProcess/misses/loop`, in the race stage of a whole run of ac06d57, at a load average above 150. It had passed in the five other tagged runs of this release's code.
-- **Symptom:** The reader that opens each file for writing got `input/output error` for `file124.txt`. The test had killed device servers, and the executor once. The executor's log has no warning, and the device server's was not kept.
-- **Leads:** The standby's code has not changed since 6d97976. The session's handling of truncated descriptors has, and so has the verification of the cache after an executor's crash.
-- **Test:** That test, which can therefore fail. Run it with `SNAPWS_KEEP=1`, which keeps `devices/log`.
+- **Status:** fixed.
+- **Found by:** `TestReadsSurviveKillsOfAnyOneProcess/misses/loop`, once, in a race build at a load average above 150.
+- **Symptom:** A reader got `input/output error` although a standby took over. No failure was recorded, because the server never saw the read, so the mount could still commit.
+- **Cause:** A thread that waits in `read(2)` on `/dev/fuse` and is woken by `SIGKILL` still takes a request that arrives before it runs. The kernel then copies the request into the thread's buffer.
+  A thread that has not had a request yet has no page there, and a page fault fails while `SIGKILL` is pending. The kernel ends a request that it cannot copy with `EIO`, so `FUSE_NOTIFY_RESEND` has nothing to resend. A reply can fail likewise.
+  `read(2)` and page faults of a run repeat a failed readahead, which hid it. A copy-up does not.
+- **Fix:** Requests and replies pass through pipes with `splice(2)`, which accesses no memory of the process while it holds a request. Touching or locking the buffers would have left the faults of page migration and NUMA balancing.
+- **Cost:** Two more system calls for each request. The largest read is 512 KiB instead of 1 MiB, so that a reply fits into a pipe of the default maximum size.
+- **Test:** `TestReadThatFollowsAKillIsResentToTheStandby` reads directly after each of 20 kills. It failed in 18 of 20 runs before, mostly at the first or second kill, and passed 1,600 kills with the fix.

@@ -281,6 +281,11 @@ func (c *Client) ForgetFailures() {
 
 // CheckSupport fails if this process could not start a server. supportsStandby says that the kernel lets a standby take over.
 func CheckSupport() (supportsStandby bool, _ error) {
+	pipe, err := newMessagePipe()
+	if err != nil {
+		return false, err
+	}
+	defer pipe.close() //nolint:errcheck // It was never written.
 	connection, root, initRequest, err := mountFileSystem()
 	if err != nil {
 		return false, err

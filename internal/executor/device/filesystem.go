@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	maxReadBytes = 1 << 20
+	maxReadBytes = 512 << 10
 	// maxInitBytes is FUSE_MIN_READ_BUFFER.
 	maxInitBytes = 8192
 	// resentFlag is FUSE_UNIQUE_RESEND, which marks the ID of a request that is sent again.
@@ -64,7 +64,15 @@ func supportsResend(initRequest []byte) bool {
 	return in.Flags64()&fuse.CAP_HAS_RESEND != 0 && failpoint.Override("device.supports-resend", 1) == 1
 }
 
-func newRequestLoop(s *server) requestLoop {
+func newRequestLoop(s *server) (requestLoop, error) {
+	pipes := make(chan messagePipe, 2*getLoopCount())
+	for range cap(pipes) {
+		pipe, err := newMessagePipe()
+		if err != nil {
+			return requestLoop{}, err
+		}
+		pipes <- pipe
+	}
 	protocol := fuse.NewProtocolServer(fileSystem{fuse.NewDefaultRawFileSystem(), s}, &fuse.MountOptions{
 		MaxWrite: maxReadBytes, MaxBackground: maxWaitingReads, DisableXAttrs: true,
 		Logger: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
@@ -73,7 +81,7 @@ func newRequestLoop(s *server) requestLoop {
 		// Passthrough is unused, and negotiating it would count as one of the kernel's two levels of stacking.
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 	})
-	return requestLoop{s, int(s.fuse.Fd()), protocol}
+	return requestLoop{s, int(s.fuse.Fd()), protocol, pipes}, nil
 }
 
 func (f fileSystem) getSegment(nodeID uint64) *segment {

@@ -29,13 +29,16 @@ type requestLoop struct {
 	*server
 	connection int
 	protocol   *fuse.ProtocolServer
+	// pipes has the idle pipes: one for each thread to take, and as many that the goroutines share.
+	pipes chan messagePipe
 }
 
 // serveRequests returns when the connection is aborted.
 func (l requestLoop) serveRequests() error {
+	pipe := <-l.pipes
 	request, reply := make([]byte, maxHeaderBytes+maxReadBytes), make([]byte, replyHeaderBytes+maxReadBytes)
 	for {
-		length, err := unix.Read(l.connection, request)
+		length, err := pipe.receiveRequest(l.connection, request)
 		if errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT) { // After ENOENT the request was withdrawn.
 			continue
 		} else if err != nil {
@@ -45,7 +48,7 @@ func (l requestLoop) serveRequests() error {
 		if in := (*fuse.ReadIn)(unsafe.Pointer(&request[0])); in.Opcode == opcodeRead {
 			if length := replyHeaderBytes + int(in.Size); length <= len(reply) && l.readCached(in, reply[replyHeaderBytes:length]) {
 				*(*fuse.OutHeader)(unsafe.Pointer(&reply[0])) = fuse.OutHeader{Length: uint32(length), Unique: in.Unique}
-				l.sendReply(reply[:length])
+				l.sendReply(pipe, reply[:length])
 				continue
 			}
 			replyCapacity += int(in.Size)
@@ -65,13 +68,15 @@ func (l requestLoop) handleBlocking(request []byte, replyCapacity int) {
 		}
 	}
 	if length > 0 {
-		l.sendReply(reply[:length])
+		pipe := <-l.pipes
+		l.sendReply(pipe, reply[:length])
+		l.pipes <- pipe
 	}
 }
 
-func (l requestLoop) sendReply(reply []byte) {
+func (l requestLoop) sendReply(pipe messagePipe, reply []byte) {
 	// After ENOENT the request was withdrawn, and after ENODEV serveRequests ends.
-	if _, err := unix.Write(l.connection, reply); err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENODEV) {
+	if err := pipe.sendReply(l.connection, reply); err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENODEV) {
 		slog.Error("the kernel refused a reply", "error", err)
 	}
 }

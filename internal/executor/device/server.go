@@ -120,7 +120,10 @@ func Serve(ctx context.Context, config ServerConfig) (err error) {
 		return err
 	}
 	defer s.root.Close()
-	loop := newRequestLoop(s)
+	loop, err := newRequestLoop(s)
+	if err != nil {
+		return err
+	}
 	if loop.handleBlocking(s.initRequest, maxHeaderBytes); !supportsResend(s.initRequest) {
 		s.standbyArguments = nil
 	}
@@ -154,7 +157,7 @@ func (s *server) run(loop requestLoop) error {
 		maintenance.Go(func() { s.maintainStandby(ctx, started) })
 		<-started
 	}
-	loopCount := getLoopCount()
+	loopCount := cap(loop.pipes) / 2
 	aborted := make(chan error, loopCount)
 	for range loopCount {
 		go func() { aborted <- loop.serveRequests() }()

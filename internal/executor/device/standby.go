@@ -260,7 +260,10 @@ func (r *replica) takeOver() (err error) {
 			return err
 		}
 	}
-	loop := newRequestLoop(r.server)
+	loop, err := newRequestLoop(r.server)
+	if err != nil {
+		return err
+	}
 	loop.protocol.HandleRequest([][]byte{r.initRequest}, [][]byte{make([]byte, maxHeaderBytes)}) // The kernel has this reply already.
 	notification := fuse.OutHeader{Length: uint32(replyHeaderBytes), Status: -fuse.NOTIFY_RESEND}
 	if _, err := unix.Write(loop.connection, unsafe.Slice((*byte)(unsafe.Pointer(&notification)), replyHeaderBytes)); err != nil {
