@@ -142,3 +142,11 @@ The second guess was wrong. Those bytes were probably hinted chunks, which no pa
 | A full read is bound by one core, and sets every p99. | A cold one runs at 76 MB/s against 680, with no idle time. A cached one runs at 282 MB/s against 940 in a plain directory, and [needs new pages](cold-reads.md). | Fewer copies, or more cores. At 340 MB/s of new pages, one cached copy alone takes twice the limit on these machines. |
 | A warm run's fixed costs. | Its mount, commit and unmount take 21, 15 and 4 ms, against 4, 4 and 0. The pin alone takes 13 ms on average. Polling `cachestat` is 61% of the warm executors' profile, though only 1.4% of a core. | [warm-path.md](warm-path.md) has the steps. |
 | Nothing admits a burst's misses. | The executors wait for 63% of the time while the storage nodes' network is saturated, and Raft shares that network. | Misses from peers first, and a bound on connections for each executor. |
+
+## Questions for separate machines
+
+One machine cannot limit the kernel's threads to an executor's cores, and has no network. So three questions need more:
+
+1. On five storage nodes and 12 executors: which work sets the p99, before the changes to the read path, and after them?
+2. On the same: is the p99 half that of 6d97976 and of 53cc2b5, on the seeds 601, 602 and 603?
+3. With 800 executors: where does the time go now, and do 800 cold runs at once cause an election, or stop commits for over 2 s?

@@ -28,6 +28,8 @@ type benchOptions struct {
 	clusterDirectory string
 	corpusDirectory  string
 	sockets          map[string]string
+	usesMeter        bool
+	networkPID       int
 }
 
 func (a *app) newBenchCommand() *cobra.Command {
@@ -135,13 +137,21 @@ func (a *app) newBenchTraceCommand() *cobra.Command {
 }
 
 func (a *app) newBenchSetupCommand() *cobra.Command {
-	return a.newShardCommand("setup", "Create one shard of the benchmark's workspaces", "snapws bench setup --shard 0/10 --workspaces 1000",
-		func(ctx context.Context, options *benchOptions, _ []string) error {
-			if err := bench.CreateWorkspaces(ctx, options.traffic, options.target, options.shard); err != nil {
+	var sourcePrefix string
+	command := a.newShardCommand("setup", "Create one shard of the benchmark's workspaces", "snapws bench setup --shard 0/10 --workspaces 1000",
+		func(ctx context.Context, options *benchOptions, _ []string) (err error) {
+			if sourcePrefix == "" {
+				err = bench.CreateWorkspaces(ctx, options.traffic, options.target, options.shard)
+			} else {
+				err = bench.ForkWorkspaces(ctx, options.traffic, options.target, options.shard, sourcePrefix)
+			}
+			if err != nil {
 				return err
 			}
 			return a.printResult(map[string]any{"shard": options.shard}, func(out *textWriter) { out.printLine("Workspaces created") })
 		})
+	addNameFlag(command.Flags(), &sourcePrefix, "fork-from", "import nothing, and fork the workspaces of an earlier setup with this `prefix`")
+	return command
 }
 
 func (a *app) newBenchPlayCommand() *cobra.Command {
@@ -210,6 +220,8 @@ func (o *benchOptions) addTrafficFlags(command *cobra.Command) {
 	flags.DurationVar(&traffic.StepGap, "step-gap", time.Second, "time between the steps of a run's reads, in the agent profile")
 	flags.Float64Var(&traffic.ForkShare, "fork-share", 0, "share of the workspaces that are forks of a template")
 	flags.IntVar(&traffic.TemplateCount, "templates", 10, "number of templates, with --fork-share")
+	flags.IntVar(&traffic.BurstCount, "burst", 0, "play only this `number` of runs, which all arrive at the end of the warmup")
+	flags.BoolVar(&traffic.IsLight, "light", false, "play no search and no large write")
 	addChoiceFlag(command, &traffic.Profile, "profile",
 		"what workspaces hold and how runs read them (default reference)", string(bench.ProfileReference), string(bench.ProfileAgent))
 	addChoiceFlag(command, &traffic.Placement, "placement",
@@ -225,6 +237,12 @@ func (o *benchOptions) addTargetFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&o.target.ExecutorMetricsURLs, "executor-metrics", nil, "sample an executor's memory and fetched bytes from `URL` (repeatable)")
 	flags.StringVar(&o.target.ScratchDirectory, "scratch-dir", os.TempDir(), "`directory` for mounts and generated trees")
 	flags.DurationVar(&o.target.RetryTimeout, "retry-timeout", time.Minute, "how long a run retries a mount or commit")
+	flags.BoolVar(&o.usesMeter, "meter", false, "record the time of the cores that this process may use, and report where the time goes")
+	flags.IntVar(&o.networkPID, "network-pid", 0, "with --meter, count the `process` of a tunnel as the network's time (default soft interrupts)")
+	flags.DurationVar(&o.target.SettleTime, "settle-time", 0, "with --meter, go on recording for this long after the measured period")
+	flags.DurationVar(&o.target.Hardware.RoundTrip, "round-trip", 0, "the network's round trip, for the limit in the report")
+	addSizeFlag(flags, &o.target.Hardware.ReceiveRate, "receive-rate", "`bytes` a second that an executor could receive and verify, for the limit")
+	addSizeFlag(flags, &o.target.Hardware.SendRate, "send-rate", "`bytes` a second that an executor could prepare and send, for the limit")
 }
 
 func (a *app) connectBench(ctx context.Context, options *benchOptions) (err error) {
@@ -236,6 +254,11 @@ func (a *app) connectBench(ctx context.Context, options *benchOptions) (err erro
 	}
 	if target.RetryTimeout <= 0 {
 		return newUsageError("--retry-timeout is %s, expected a positive duration", target.RetryTimeout)
+	}
+	if options.usesMeter {
+		if target.Meter, err = bench.NewMeter(target.ScratchDirectory, options.networkPID); err != nil {
+			return newUsageError("--meter: %w", err)
+		}
 	}
 	if options.clusterDirectory != "" {
 		cluster, err := devcluster.Load(options.clusterDirectory)

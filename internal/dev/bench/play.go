@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/dev/bench/scrape"
 )
 
 // maxExecutionCount bounds a run's reruns.
@@ -63,6 +64,8 @@ func PlayTrace(ctx context.Context, traffic Traffic, target Target, shard Shard,
 		p.start = p.start.Add(start.Sub(p.start))
 	}
 	record := &Record{Version: recordVersion, Traffic: traffic, Shard: shard, Runs: make([]RunRecord, len(plans))}
+	record.PlainReadTime = time.Duration(p.costs.sequential.nanosPerByte*1e9 + p.costs.sequential.nanosPerFile*1e9/meanFileBytes)
+	endMetering := p.startMetering(ctx, record)
 	var group sync.WaitGroup
 	group.Go(func() { record.Samples = sampleNodes(ctx, traffic, target, p.start) })
 	for index, run := range plans {
@@ -72,7 +75,31 @@ func PlayTrace(ctx context.Context, traffic Traffic, target Target, shard Shard,
 		group.Go(func() { record.Runs[index] = p.playRun(ctx, run) })
 	}
 	group.Wait()
+	endMetering()
 	return record, ctx.Err()
+}
+
+// startMetering waits for the start of the trace. The function that it returns waits for Target.SettleTime, and sets record.Usage and record.FetchBytes.
+func (p *player) startMetering(ctx context.Context, record *Record) (endMetering func()) {
+	if p.target.Meter == nil {
+		return func() {}
+	}
+	previous := make([]scrape.Metrics, len(p.target.ExecutorMetricsURLs))
+	readFetchIncrease := func() (byteCount int64) {
+		for index, url := range p.target.ExecutorMetricsURLs {
+			sample := sampleNode(ctx, url, false, &previous[index])
+			byteCount += sample.StorageFetchBytes + sample.PeerFetchBytes
+		}
+		return byteCount
+	}
+	readFetchIncrease()
+	_ = sleepUntil(ctx, p.start) // PlayTrace returns the error of ctx.
+	endInterval := p.target.Meter.startInterval(&record.Usage)
+	return func() {
+		_ = sleepUntil(ctx, p.start.Add(p.traffic.Warmup+p.traffic.Duration+p.target.SettleTime))
+		endInterval()
+		record.FetchBytes = readFetchIncrease()
+	}
 }
 
 func sleepUntil(ctx context.Context, deadline time.Time) error {
@@ -98,7 +125,7 @@ type activeRun struct {
 
 func (p *player) playRun(ctx context.Context, run plan) RunRecord {
 	r := &activeRun{player: p, plan: run, workspace: p.traffic.GetWorkspaceName(run.workspace), files: p.traffic.getWorkload(p.target.Corpus, run.workspace)}
-	r.Index = run.index
+	r.Index, r.WorkspaceBytes, r.Timings = run.index, r.files.getTotalBytes(), client.Timings{}
 	executor, release := p.scheduler.placeRun(ctx, r.workspace, run.seed)
 	defer release()
 	r.executor = executor
@@ -109,11 +136,14 @@ func (p *player) playRun(ctx context.Context, run plan) RunRecord {
 	if err != nil {
 		r.Error = err.Error()
 	}
+	unmountStart, endInterval := time.Now(), p.target.Meter.startInterval(&r.Usage)
 	for _, directory := range r.directories {
 		if err := removeMount(ctx, p.target, executor, directory); err != nil {
 			r.UnmountError = err.Error()
 		}
 	}
+	r.Unmount = time.Since(unmountStart)
+	endInterval()
 	return r.RunRecord
 }
 
@@ -121,6 +151,7 @@ func (p *player) playRun(ctx context.Context, run plan) RunRecord {
 func (r *activeRun) executeOnce(ctx context.Context) error {
 	isFirst := len(r.Executions) == 0
 	var execution Execution
+	endInterval := r.target.Meter.startInterval(&r.Usage)
 	mount, err := retryCall(ctx, r.target.RetryTimeout, &r.RetryCount, func() (client.Mount, error) {
 		directory := filepath.Join(r.target.ScratchDirectory, fmt.Sprint(r.mountCount.Add(1)))
 		execution.MountStart, execution.KnownGeneration = time.Since(r.start), r.witness.generations[r.plan.workspace].Load()
@@ -138,10 +169,13 @@ func (r *activeRun) executeOnce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	endInterval()
+	r.addTimings("mount", mount.Timings)
 	execution.BaseGeneration, execution.ReadDigest = mount.Generation, readDigest
 	defer func() { r.Executions = append(r.Executions, execution) }()
 	if isFirst {
 		r.Mount, r.Read, r.IsCold = mountEnd.Sub(r.start)-r.arrival, readOverhead, mount.MissingBytes > r.files.getTotalBytes()/2
+		r.MissingBytes = mount.MissingBytes
 		if err := sleepUntil(ctx, mountEnd.Add(r.runTime)); err != nil {
 			return err
 		}
@@ -149,6 +183,7 @@ func (r *activeRun) executeOnce(ctx context.Context) error {
 	if err := r.applyWrites(r.files, directoryEditor(mount.Path)); err != nil {
 		return err
 	}
+	defer r.target.Meter.startInterval(&r.Usage)()
 	if isFirst {
 		r.commitStart = time.Since(r.start)
 	}
@@ -172,6 +207,7 @@ func (r *activeRun) commitMount(ctx context.Context, directory string, execution
 	execution.CommitEnd, execution.IsConflict = time.Since(r.start), errors.Is(err, client.ErrConflict)
 	execution.IsUnknown = execution.IsUnknown && err != nil && !execution.IsConflict
 	execution.Generation, execution.Attempts = result.Generation, result.Attempts
+	r.addTimings("commit", result.Timings)
 	r.Commit = execution.CommitEnd - r.commitStart
 	if err != nil {
 		return fmt.Errorf("commit: %w", err)

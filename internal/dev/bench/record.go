@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/platform/durable"
 )
 
@@ -18,6 +19,11 @@ type Record struct {
 	Shard   Shard       `json:"shard"`
 	Runs    []RunRecord `json:"runs"`
 	Samples []Sample    `json:"samples"`
+	// Usage and FetchBytes count from the start of the trace to the end of Target.SettleTime. They need Target.Meter.
+	Usage      Usage `json:"usage,omitzero"`
+	FetchBytes int64 `json:"fetch_bytes,omitempty"`
+	// PlainReadTime is what this machine takes to read 1 GB in a plain directory.
+	PlainReadTime time.Duration `json:"plain_read,omitempty"`
 }
 
 // RunRecord is one run of the trace.
@@ -30,6 +36,15 @@ type RunRecord struct {
 	Mount  time.Duration `json:"mount"`
 	Read   time.Duration `json:"read"`
 	Commit time.Duration `json:"commit"`
+	// Unmount is not part of the overhead.
+	Unmount time.Duration `json:"unmount,omitempty"`
+	// Timings sums the executor's timings of the run's calls, as "mount.PHASE" and "commit.PHASE".
+	Timings client.Timings `json:"timings,omitempty"`
+	// Usage covers the mounts, reads, commits and unmounts. It needs Target.Meter.
+	Usage Usage `json:"usage,omitzero"`
+	// MissingBytes is the part of WorkspaceBytes that the cache lacked.
+	WorkspaceBytes int64 `json:"workspace_bytes,omitempty"`
+	MissingBytes   int64 `json:"missing_bytes,omitempty"`
 	// IsCold means that the cache lacked more than half of the workspace.
 	IsCold bool `json:"cold,omitempty"`
 	// RetryCount counts the calls that failed with a retryable error.
@@ -38,6 +53,12 @@ type RunRecord struct {
 	Error string `json:"error,omitempty"`
 	// UnmountError is a failure of the clean-up, which is not part of the overhead.
 	UnmountError string `json:"unmount_error,omitempty"`
+}
+
+func (r *RunRecord) addTimings(call string, timings client.Timings) {
+	for phase, milliseconds := range timings {
+		r.Timings[call+"."+phase] += milliseconds
+	}
 }
 
 // Execution is one mount of a run whose files were read.

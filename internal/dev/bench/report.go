@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"text/tabwriter"
@@ -69,6 +70,12 @@ func (r playedRun) isContended() bool {
 	return len(r.Executions) > 1 || len(r.Executions) == 1 && r.Executions[0].Attempts > 1
 }
 
+func includeAll(playedRun) bool { return true }
+
+func selectRuns(runs []playedRun, include func(playedRun) bool) []playedRun {
+	return slices.DeleteFunc(slices.Clone(runs), func(run playedRun) bool { return !include(run) })
+}
+
 // Interval is one point of the time series, over the runs that arrived in it.
 type Interval struct {
 	EndSeconds float64      `json:"end_seconds"`
@@ -106,6 +113,8 @@ type Report struct {
 	Errors     []string   `json:"errors"`
 	Violations []string   `json:"violations"`
 	Series     []Interval `json:"series"`
+	// Breakdown is set if the records have the time of the executors' cores.
+	Breakdown *Breakdown `json:"breakdown,omitempty"`
 }
 
 // BuildReport merges the records of all shards, and checks them against the model and the cluster.
@@ -118,7 +127,11 @@ func BuildReport(ctx context.Context, target Target, records []*Record) (*Report
 	if err != nil {
 		return nil, err
 	}
-	return newReport(records, runs, violations), nil
+	report := newReport(records, runs, violations)
+	if records[0].Usage != (Usage{}) {
+		report.Breakdown = new(newBreakdown(records, target.Hardware, runs))
+	}
+	return report, nil
 }
 
 func newReport(records []*Record, runs []playedRun, violations []string) *Report {
@@ -127,7 +140,7 @@ func newReport(records []*Record, runs []playedRun, violations []string) *Report
 	r.countFailures(runs)
 	r.OK = r.ViolationCount == 0 && len(r.Errors) == 0
 	r.LongestCommitGap = toMilliseconds(findLongestCommitGap(traffic, runs))
-	measured := slices.DeleteFunc(slices.Clone(runs), func(run playedRun) bool { return run.arrival < traffic.Warmup })
+	measured := selectRuns(runs, func(run playedRun) bool { return run.arrival >= traffic.Warmup })
 	r.summarizeLatencies(measured)
 	r.buildSeries(records, measured)
 	return r
@@ -148,7 +161,6 @@ func (r *Report) countFailures(runs []playedRun) {
 }
 
 func (r *Report) summarizeLatencies(runs []playedRun) {
-	includeAll := func(playedRun) bool { return true }
 	for distribution, include := range map[*Distribution]func(playedRun) bool{
 		&r.Overhead:  includeAll,
 		&r.Warm:      func(run playedRun) bool { return !run.IsCold },
@@ -214,18 +226,20 @@ func findLongestCommitGap(traffic Traffic, runs []playedRun) time.Duration {
 // WriteText prints the report for people. The caller flushes table.
 func (r *Report) WriteText(table *tabwriter.Writer) {
 	traffic := r.Traffic
-	fmt.Fprintf(table, "%g runs/s for %v on %d workspaces of %s on average, runs of %v, %s placement, seed %d\n\n", traffic.RunsPerSecond,
-		traffic.Duration, traffic.WorkspaceCount, formatBytes(traffic.MeanWorkspaceBytes), traffic.MeanRunTime, traffic.Placement, traffic.Seed)
-	fmt.Fprintf(table, "p99 overhead per run: %.1f ms\n\noverhead (ms)\truns\tp50\tp90\tp99\tmax\n", r.Overhead.P99)
-	for _, row := range []struct {
-		name string
-		Distribution
-	}{
+	arrivals := fmt.Sprintf("%g runs/s for %v", traffic.RunsPerSecond, traffic.Duration)
+	if traffic.BurstCount > 0 {
+		arrivals = fmt.Sprintf("%d runs at once", traffic.BurstCount)
+	}
+	fmt.Fprintf(table, "%s on %d workspaces of %s on average, runs of %v, %s placement, seed %d\n\n",
+		arrivals, traffic.WorkspaceCount, formatBytes(traffic.MeanWorkspaceBytes), traffic.MeanRunTime, traffic.Placement, traffic.Seed)
+	fmt.Fprintf(table, "p99 overhead per run: %.1f ms\n", r.Overhead.P99)
+	writeDistributions(table, "\noverhead (ms)", []namedDistribution{
 		{"all", r.Overhead}, {"warm", r.Warm}, {"cold", r.Cold}, {"contended", r.Contended}, {"light", r.Light},
 		{"light, warm", r.LightWarm}, {"light, cold", r.LightCold}, {"search", r.Search},
 		{"step: mount", r.Mount}, {"step: first read", r.Read}, {"step: commit", r.Commit},
-	} {
-		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\n", row.name, row.Count, row.P50, row.P90, row.P99, row.Max)
+	})
+	if r.Breakdown != nil {
+		r.Breakdown.writeText(table)
 	}
 	fmt.Fprintln(table, "\nuntil (s)\truns\tp50\tp99\tstorage RSS\texecutor RSS")
 	for _, interval := range r.Series {
@@ -238,6 +252,18 @@ func (r *Report) WriteText(table *tabwriter.Writer) {
 	fmt.Fprintf(table, "retryable errors\t%d\nunsaved runs\t%d\nwrong answers\t%d\n", r.RetryCount, r.UnsavedCount, r.ViolationCount)
 	for _, message := range slices.Concat(r.Violations, r.Errors) {
 		fmt.Fprintf(table, "  %q\n", message)
+	}
+}
+
+type namedDistribution struct {
+	name string
+	Distribution
+}
+
+func writeDistributions(table io.Writer, title string, rows []namedDistribution) {
+	fmt.Fprintf(table, "%s\truns\tp50\tp90\tp99\tmax\n", title)
+	for _, row := range rows {
+		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\n", row.name, row.Count, row.P50, row.P90, row.P99, row.Max)
 	}
 }
 

@@ -47,6 +47,11 @@ type Target struct {
 	ShardAddresses []string
 	// CheckedShard, if set, limits a report's checks to that shard's workspaces, so that several machines can share them.
 	CheckedShard Shard
+	// Meter, if set, records the time of the executor's cores, until SettleTime after the measured period. That includes background downloads.
+	Meter      *Meter
+	SettleTime time.Duration
+	// Hardware, if set, adds the limit to a report.
+	Hardware Hardware
 }
 
 func (t Target) checkCorpus(traffic Traffic) error {
@@ -106,11 +111,8 @@ func CreateWorkspaces(ctx context.Context, traffic Traffic, target Target, shard
 				return fmt.Errorf("create workspace %q: %w", name, err)
 			}
 			for _, forkName := range forkNames[index] {
-				options := client.ForkOptions{RequestID: rand.Text()}
-				if _, err := retryCall(groupContext, target.RetryTimeout, nil, func() (client.CreateResult, error) {
-					return executor.Fork(groupContext, name, forkName, options)
-				}); err != nil {
-					return fmt.Errorf("fork workspace %q: %w", forkName, err)
+				if err := forkWorkspace(groupContext, target, executor, name, forkName); err != nil {
+					return err
 				}
 			}
 			return nil
@@ -120,6 +122,28 @@ func CreateWorkspaces(ctx context.Context, traffic Traffic, target Target, shard
 		return err
 	}
 	return ctx.Err()
+}
+
+// ForkWorkspaces creates the shard's workspaces from those of a setup that differed only in its prefix, whatever was played on them since.
+func ForkWorkspaces(ctx context.Context, traffic Traffic, target Target, shard Shard, sourcePrefix string) error {
+	source := traffic
+	source.Prefix = sourcePrefix
+	for index := shard.Index; index < traffic.WorkspaceCount; index += shard.Count {
+		sourceName := source.GetWorkspaceName(source.getTemplateIndex(index))
+		if err := forkWorkspace(ctx, target, target.Executors[0], sourceName, traffic.GetWorkspaceName(index)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func forkWorkspace(ctx context.Context, target Target, executor Executor, source, name string) error {
+	options := client.ForkOptions{Generation: 1, RequestID: rand.Text()}
+	_, err := retryCall(ctx, target.RetryTimeout, nil, func() (client.CreateResult, error) { return executor.Fork(ctx, source, name, options) })
+	if err != nil {
+		return fmt.Errorf("fork workspace %q: %w", name, err)
+	}
+	return nil
 }
 
 func createWorkspace(ctx context.Context, target Target, executor Executor, name string, files workload) error {

@@ -79,6 +79,10 @@ type Traffic struct {
 	// ForkShare of the workspaces are forks of the TemplateCount least busy ones.
 	ForkShare     float64 `json:"fork_share,omitempty"`
 	TemplateCount int     `json:"template_count,omitempty"`
+	// BurstCount, if it is not 0, replaces the Poisson arrivals: that many runs arrive at the end of the warmup, on the shards in turn.
+	BurstCount int `json:"burst_count,omitempty"`
+	// IsLight replaces each search by reads of a few files, and each large write by edits.
+	IsLight bool `json:"light,omitempty"`
 }
 
 // Validate checks that the trace can be built.
@@ -94,6 +98,8 @@ func (t Traffic) Validate() error {
 			t.WorkspaceCount, t.MeanWorkspaceBytes, maxWorkspaceCount, int64(maxMeanWorkspaceBytes))
 	case runCount > maxRunCount:
 		return fmt.Errorf("trace would have %.0f runs, and the limit is %d", runCount, maxRunCount)
+	case t.BurstCount < 0 || t.BurstCount > maxRunCount:
+		return fmt.Errorf("burst count %d must be from 0 to %d", t.BurstCount, maxRunCount)
 	case t.Profile != "" && t.Profile != ProfileReference && t.Profile != ProfileAgent:
 		return fmt.Errorf("profile is %q, expected %q or %q", t.Profile, ProfileReference, ProfileAgent)
 	case t.ForkShare != 0 && !(t.ForkShare > 0 && t.ForkShare <= 1 && t.TemplateCount > 0 && t.TemplateCount <= t.WorkspaceCount):
@@ -179,15 +185,20 @@ func (t Traffic) buildTrace(shardCount int) []plan {
 	artifactRuns := map[int][]int{}
 	var trace []plan
 	for arrival := time.Duration(0); ; {
-		if arrival += time.Duration(random.ExpFloat64() / t.RunsPerSecond * float64(time.Second)); arrival >= t.Warmup+t.Duration || arrival < 0 {
+		arrival += time.Duration(random.ExpFloat64() / t.RunsPerSecond * float64(time.Second))
+		isOver := arrival >= t.Warmup+t.Duration || arrival < 0
+		run := plan{index: len(trace), seed: random.Uint64(), replacedRun: -1, shardKey: random.IntN(math.MaxInt32)}
+		if t.BurstCount > 0 {
+			arrival, isOver, run.shardKey = t.Warmup, run.index == t.BurstCount, run.index
+		}
+		if run.arrival = arrival; isOver {
 			return trace
 		}
-		run := plan{index: len(trace), arrival: arrival, seed: random.Uint64(), replacedRun: -1, shardKey: random.IntN(math.MaxInt32)}
 		run.workspace, _ = slices.BinarySearch(cumulativeWeights, random.Float64()*totalWeight)
 		run.runTime = time.Duration(2 * random.Float64() * float64(t.MeanRunTime))
 		share := random.Float64()
-		run.isSearch = share < searchShare || t.Profile == ProfileAgent && share < agentSearchShare
-		if t.Placement == PlaceLocate {
+		run.isSearch = !t.IsLight && (share < searchShare || t.Profile == ProfileAgent && share < agentSearchShare)
+		if t.Placement == PlaceLocate && t.BurstCount == 0 {
 			// Shards cannot agree on an answer of locate, so a workspace keeps to as few shards as its load needs.
 			homeCount := int(math.Ceil(2 * float64(shardCount) / (float64(run.workspace+1) * totalWeight)))
 			run.shardKey = run.workspace*7919 + run.shardKey%homeCount
@@ -198,6 +209,8 @@ func (t Traffic) buildTrace(shardCount int) []plan {
 			run.kind = writeEdits
 		case share < readOnlyShare+editShare+appendShare:
 			run.kind = writeAppend
+		case t.IsLight:
+			run.kind = writeEdits
 		default:
 			run.kind = writeArtifact
 			run.artifactBytes = int64(float64(t.MeanWorkspaceBytes) * (minWriteShare + random.Float64()*(maxWriteShare-minWriteShare)))
