@@ -15,7 +15,7 @@ import (
 
 // index maps hashes to chunks of the current segments. It only grows: retiring a
 // segment makes a new index, so a pin keeps the locations that its mount uses.
-type index map[chunk.Hash]indexEntry
+type index struct{ chunk.Map[indexEntry] }
 
 type indexEntry struct {
 	segment     *Segment
@@ -25,18 +25,23 @@ type indexEntry struct {
 }
 
 // add keeps the position that a chunk has, because an image may name it.
-func (i index) add(segment *Segment, e extent, isPresent bool) {
-	if entry, found := i[e.hash]; !found || entry.segment == segment && entry.block == e.block {
-		i[e.hash] = indexEntry{segment: segment, block: e.block, size: e.size, isPresent: isPresent}
+func (i *index) add(segment *Segment, e extent, isPresent bool) {
+	added := indexEntry{segment: segment, block: e.block, size: e.size, isPresent: isPresent}
+	if entry, _ := i.Add(e.hash, added); entry.segment == segment && entry.block == e.block {
+		*entry = added
 	}
 }
 
-func buildIndex(segments []*Segment) index {
-	count := 0
-	for _, segment := range segments {
-		count += len(segment.getExtents())
+// getEntry returns the zero entry for a chunk without a position. i may be nil.
+func (i *index) getEntry(hash chunk.Hash) (entry indexEntry) {
+	if i != nil {
+		entry, _ = i.Get(hash)
 	}
-	result := make(index, count)
+	return entry
+}
+
+func buildIndex(segments []*Segment) *index {
+	result := &index{}
 	for _, segment := range segments {
 		// A chunk that is written between the two calls is in both lists.
 		missing := segment.listMissingExtents()

@@ -126,7 +126,7 @@ func (c *Cache) maintainSlot(s *slot, now time.Time, budget *loadBudget) error {
 func (w *Workspace) estimateMemory() int64 {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
-	return bytesPerWorkspace + int64(w.trees[w.getRecentKey()].Len()*bytesPerEntry+len(w.index)*bytesPerChunk) + w.changeWeight.Load()*bytesPerChange
+	return bytesPerWorkspace + int64(w.trees[w.getRecentKey()].Len()*bytesPerEntry+w.index.Len()*bytesPerChunk) + w.changeWeight.Load()*bytesPerChange
 }
 
 func (w *Workspace) maintain(now time.Time) error {

@@ -14,18 +14,19 @@ func (p *Pin) ListMissingNeighbors() (neighbors []chunk.Ref) {
 	if !slices.ContainsFunc(p.segments, func(s *Segment) bool { return s.IsIncomplete() && s.plan.treeDigest != digest }) {
 		return nil // The search takes O(tree), and a cold mount has only segments that were planned for it.
 	}
-	isInTree := make(map[chunk.Hash]bool, p.tree.Len())
+	var treeChunks chunk.Map[struct{}]
 	for _, entry := range manifest.Diff(manifest.Tree{}, p.tree) {
 		for _, hash := range entry.Chunks {
-			isInTree[hash] = true
+			treeChunks.Add(hash, struct{}{})
 		}
 	}
+	isInTree := func(e extent) bool { _, found := treeChunks.Get(e.hash); return found }
 	for _, segment := range p.segments {
-		if !segment.IsIncomplete() || !slices.ContainsFunc(segment.extents, func(e extent) bool { return isInTree[e.hash] }) {
+		if !segment.IsIncomplete() || !slices.ContainsFunc(segment.extents, isInTree) {
 			continue
 		}
 		for _, e := range segment.listMissingExtents() {
-			if !isInTree[e.hash] {
+			if !isInTree(e) {
 				neighbors = append(neighbors, e.getRef())
 			}
 		}

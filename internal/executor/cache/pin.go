@@ -32,7 +32,7 @@ type Pin struct {
 	releaseOnce sync.Once
 
 	// The rest is guarded by the workspace's mutex.
-	index    index
+	index    *index
 	segments []*Segment // Segments that were current at Attach.
 	// inherited are the segments of an earlier process's pin, and lost those that could not be opened.
 	inherited []*Segment
@@ -103,7 +103,7 @@ func (p *Pin) holdSegments(segments []*Segment) {
 		isUsed := map[*Segment]bool{}
 		for _, entry := range manifest.Diff(manifest.Tree{}, p.tree) {
 			for _, hash := range entry.Chunks {
-				isUsed[w.index[hash].segment] = true
+				isUsed[w.index.getEntry(hash).segment] = true
 			}
 		}
 		segments = slices.DeleteFunc(slices.Clone(segments), func(segment *Segment) bool { return !isUsed[segment] && !segment.IsIncomplete() })
@@ -225,8 +225,8 @@ func (p *Pin) FindTree(digest manifest.Digest) (manifest.Tree, bool) {
 func (p *Pin) findChunk(hash chunk.Hash) (indexEntry, bool) {
 	p.workspace.mutex.RLock()
 	defer p.workspace.mutex.RUnlock()
-	entry, found := p.index[hash]
-	return entry, found && slices.Contains(p.segments, entry.segment)
+	entry := p.index.getEntry(hash)
+	return entry, slices.Contains(p.segments, entry.segment)
 }
 
 // LocateChunkFile returns the attached segment that has a chunk, and its offset there, which is a

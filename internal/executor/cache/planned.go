@@ -134,7 +134,7 @@ func (w *Workspace) planChunks(refs []chunk.Ref, minBytes int64, treeDigest mani
 	defer w.planMutex.Unlock()
 	var byteCount int64
 	w.mutex.RLock()
-	isEmpty := len(w.index) == 0
+	isEmpty := w.index.Len() == 0
 	w.mutex.RUnlock()
 	if unplanned = refs; !isEmpty {
 		unplanned = w.appendSelected(nil, refs, isUnplanned)
@@ -170,9 +170,6 @@ func (w *Workspace) planChunks(refs []chunk.Ref, minBytes int64, treeDigest mani
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.index) == 0 {
-		w.index = make(index, len(unplanned)) // A map that grows would rehash under the mutex.
-	}
 	for _, segment := range segments {
 		segment.plan.treeDigest = treeDigest
 		w.slot.addUsage(segment.size)

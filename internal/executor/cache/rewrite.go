@@ -148,7 +148,7 @@ func (w *Workspace) replaceSparse(policy spacePolicy, isSelected func(segment *S
 		segment.mutex.Lock()
 		var liveBytes int64
 		for _, e := range segment.extents {
-			if entry := w.index[e.hash]; isLive(e.hash) && entry.segment == segment && entry.block == e.block {
+			if entry := w.index.getEntry(e.hash); isLive(e.hash) && entry.segment == segment && entry.block == e.block {
 				liveBytes += alignSize(int(e.size))
 			}
 		}

@@ -44,7 +44,7 @@ type Workspace struct {
 	mutex    sync.RWMutex
 	segments []*Segment // The current segments. Pins share the slice, so it is never modified in place.
 	retired  []*Segment // Kept for the pins that use them.
-	index    index
+	index    *index
 	// indexVersion changes when index may lose chunks.
 	indexVersion uint64
 	// All chunks of planned are in index, and those of complete in complete segments. That makes the searches for others incremental.
@@ -151,7 +151,7 @@ func (w *Workspace) closeFiles() {
 func (w *Workspace) HasChunk(hash chunk.Hash) bool {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
-	return w.index[hash].isPresent
+	return w.index.getEntry(hash).isPresent
 }
 
 // ListMissing returns the distinct chunks of tree that are not cached, in path order.
@@ -234,7 +234,7 @@ func (w *Workspace) appendSelected(selected, refs []chunk.Ref, isSelected func(i
 	for batch := range slices.Chunk(refs, lookupsPerLock) {
 		w.mutex.RLock()
 		for _, ref := range batch {
-			if isSelected(w.index[ref.Hash]) {
+			if isSelected(w.index.getEntry(ref.Hash)) {
 				selected = append(selected, ref)
 			}
 		}
@@ -248,7 +248,7 @@ func (w *Workspace) findChunks(known, tree manifest.Tree, isSelected func(indexE
 	return func(yield func(chunk.Ref) bool) {
 		for _, entry := range manifest.Diff(known, tree) {
 			for position, hash := range entry.Chunks { // AllChunks would allocate for each entry here.
-				if isSelected(w.index[hash]) && !yield(entry.GetChunk(position)) {
+				if isSelected(w.index.getEntry(hash)) && !yield(entry.GetChunk(position)) {
 					return
 				}
 			}
@@ -291,7 +291,7 @@ func (w *Workspace) markComplete(key TreeKey, tree manifest.Tree) bool {
 func (w *Workspace) ReadChunk(hash chunk.Hash, buffer []byte) ([]byte, error) {
 	for range 2 { // The second attempt finds a chunk that has just moved to another segment.
 		w.mutex.RLock()
-		entry := w.index[hash]
+		entry := w.index.getEntry(hash)
 		w.mutex.RUnlock()
 		if !entry.isPresent {
 			break
@@ -318,7 +318,7 @@ func (w *Workspace) Watch(hashes []chunk.Hash, notify func()) *Watcher {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, hash := range hashes {
-		if !w.index[hash].isPresent {
+		if !w.index.getEntry(hash).isPresent {
 			watcher.missing, w.watchers[hash] = append(watcher.missing, hash), append(w.watchers[hash], watcher)
 		}
 	}
@@ -354,7 +354,7 @@ func (w *Workspace) addToIndex(segment *Segment, extents []extent) bool {
 	}
 	for _, e := range extents {
 		// An appended chunk may have been planned meanwhile. It counts once it is at that position.
-		if w.index.add(segment, e, true); !w.index[e.hash].isPresent {
+		if w.index.add(segment, e, true); !w.index.getEntry(e.hash).isPresent {
 			continue
 		}
 		for _, watcher := range w.watchers[e.hash] {

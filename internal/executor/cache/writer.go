@@ -68,7 +68,7 @@ func (writer *Writer) Put(chunks ...chunk.Content) error {
 	planned := map[*Segment][]placedChunk{}
 	w.mutex.RLock()
 	for _, content := range chunks {
-		if entry, found := w.index[content.Hash]; !found {
+		if entry, found := w.index.Get(content.Hash); !found {
 			unplanned = append(unplanned, content)
 		} else if !entry.isPresent {
 			planned[entry.segment] = append(planned[entry.segment], placedChunk{entry.segment.findExtent(int64(entry.block) * BlockSize), content.Data})

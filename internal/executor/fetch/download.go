@@ -32,7 +32,7 @@ type download struct {
 	scope string
 	refs  []chunk.Ref // In path order.
 	// getPositions maps the hashes to their indexes in refs.
-	getPositions func() map[chunk.Hash]int32
+	getPositions func() *chunk.Map[int32]
 	// cold is set if the workspace had no complete generation.
 	cold bool
 	// isOnDemand is set if runs may read before the download ends.
@@ -112,7 +112,7 @@ func (o *operation) planDownloads(refs []chunk.Ref, running []*download) (joined
 	refs = slices.Clone(refs)
 	for _, d := range running {
 		count := len(refs)
-		if refs = slices.DeleteFunc(refs, func(ref chunk.Ref) bool { _, found := d.getPositions()[ref.Hash]; return found }); len(refs) < count {
+		if refs = slices.DeleteFunc(refs, func(ref chunk.Ref) bool { _, found := d.getPositions().Get(ref.Hash); return found }); len(refs) < count {
 			joined = append(joined, d)
 		}
 	}
@@ -129,10 +129,10 @@ func (o *operation) planDownloads(refs []chunk.Ref, running []*download) (joined
 	d.isOnDemand = o.request.OnDemand && d.totalBytes >= cache.MinPlannedBytes/2
 	d.planBatches()
 	d.ctx, d.cancel = context.WithCancel(o.fetcher.ctx)
-	d.getPositions = sync.OnceValue(func() map[chunk.Hash]int32 {
-		positions := make(map[chunk.Hash]int32, len(refs))
+	d.getPositions = sync.OnceValue(func() *chunk.Map[int32] {
+		positions := &chunk.Map[int32]{}
 		for position, ref := range refs {
-			positions[ref.Hash] = int32(position)
+			positions.Add(ref.Hash, int32(position))
 		}
 		return positions
 	})

@@ -110,7 +110,7 @@ func (d *download) claimCachedChunks(cached *cache.Workspace, forkID id.Workspac
 		required := d.getPositions()
 		for entry := range tree.All() {
 			for _, hash := range entry.Chunks {
-				if position, found := required[hash]; found && cached.HasChunk(hash) {
+				if position, found := required.Get(hash); found && cached.HasChunk(hash) {
 					positions = append(positions, position)
 				}
 			}

@@ -61,7 +61,7 @@ func (w *workspace) fetchChunks(ctx context.Context, refs []chunk.Ref, isRead bo
 	}
 	m := &miss{workspace: w, refs: refs, locations: make([]packclient.Location, len(refs))}
 	for _, d := range w.listDownloads() {
-		if _, found := d.getPositions()[refs[0].Hash]; found && d.beginMiss(m, isRead) {
+		if _, found := d.getPositions().Get(refs[0].Hash); found && d.beginMiss(m, isRead) {
 			defer d.endMiss(m)
 			break
 		}
@@ -92,7 +92,7 @@ func (d *download) beginMiss(m *miss, isRead bool) bool {
 		return false
 	}
 	for index, ref := range m.refs {
-		if position, found := d.getPositions()[ref.Hash]; found {
+		if position, found := d.getPositions().Get(ref.Hash); found {
 			positions, m.locations[index] = append(positions, position), d.getLocation(position)
 		}
 	}
