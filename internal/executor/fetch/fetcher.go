@@ -60,7 +60,7 @@ type Config struct {
 	// and is off because fewer sources are slower; set it where cross-zone bytes cost more than that. See journal/fetch-scheduler.md.
 	PreferPeers bool
 	// DisableReadHints neither reports nor uses which chunks runs wait for. It saves their requests, and is off because
-	// runs of a workspace tend to read the same files; set it where they do not. See journal/fetch-scheduler.md.
+	// only chunks that most runs read are fetched ahead; set it where even those are not worth their bytes. See journal/read-hints.md.
 	DisableReadHints bool
 	// Sharing is ShareNamespace by default. ShareAll saves more bytes, and lets a run time whether another tenant has a file;
 	// set it where all runs trust each other. See journal/cache-sharing.md.

@@ -206,7 +206,7 @@ func (t *Tracker) announce(subject identity.Subject, request *pb.AnnounceRequest
 		if err != nil {
 			return nil, err
 		}
-		t.hints.addHints(workspaceID, message.GetKeys())
+		t.hints.addHints(workspaceID, e.Name, message.GetKeys(), now)
 	}
 
 	sequence, ended := request.GetCaller().GetSequence(), maps.Clone(e.transfers)

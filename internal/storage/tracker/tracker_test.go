@@ -159,19 +159,21 @@ func TestTransfersStripeOverHoldersAndEarlierTransfers(t *testing.T) {
 
 func TestReadHintsAreBoundedAndListRepeatedChunksFirst(t *testing.T) {
 	f := newFixture(t)
-	report := func(keys ...uint64) *pb.ReadHints {
-		f.announce("a1", &pb.AnnounceRequest{ReadHints: []*pb.ReadHints{{WorkspaceId: workspaceID, Keys: keys}}})
+	report := func(name string, keys ...uint64) *pb.ReadHints {
+		f.announce(name, &pb.AnnounceRequest{ReadHints: []*pb.ReadHints{{WorkspaceId: workspaceID, Keys: keys}}})
 		return f.findSource("b1", 1, 0, &pb.FindSourceRequest{NeedsReadHints: true}).GetReadHints()
 	}
-	report(1, 2, 3)
-	hints := report(3, 4)
-	require.Equal(t, []uint64{3, 1, 2, 4}, hints.GetKeys())
+	report("a1", 1, 2, 3, 3)
+	require.Zero(t, report("a1", 1).GetRepeatedCount(), "one reader's reports")
+	hints := report("a2", 3, 4)
+	require.Equal(t, []uint64{3, 4, 1, 2}, hints.GetKeys())
 	require.EqualValues(t, 1, hints.GetRepeatedCount())
-	for key := range uint64(2 * maxHintCount) {
-		f.tracker.hints.addHints(id.Workspace(workspaceID), []uint64{100 + key})
+	keys := make([]uint64, 2*maxHintCount)
+	for index := range keys {
+		keys[index] = uint64(100 + index)
 	}
-	hints = report()
-	require.Len(t, hints.GetKeys(), 1+maxHintCount)
+	hints = report("a2", keys...)
+	require.Len(t, hints.GetKeys(), maxHintCount)
 	require.EqualValues(t, 3, hints.GetKeys()[0])
 }
 
