@@ -35,6 +35,8 @@ const (
 	// A fresh pack has one replica more than the failures that storageCount nodes tolerate.
 	replicaCount  = storageCount/2 + 1
 	maxHedgeBytes = 1 << 20
+	// compressingFlag sets a cap that no transfer reaches. It makes holders compress as on a slow link, so that every copy has the compressed size.
+	compressingFlag = "--peer-upload-rate=100000000000"
 )
 
 // fanOut is one workspace that was imported by an executor that has since stopped.
@@ -123,9 +125,9 @@ func (f *fanOut) measureTraffic() (sent, maxReceived float64) {
 }
 
 func TestStorageSendsOneCopyPerZone(t *testing.T) {
-	var flags []string
+	flags := []string{compressingFlag}
 	if !*checksTargets {
-		flags = []string{"--peer-timeout=1m"}
+		flags = append(flags, "--peer-timeout=1m")
 	}
 	f := startFanOut(t, flags...)
 	f.startMounts()()
@@ -155,7 +157,7 @@ func TestStorageSendsOneCopyPerZone(t *testing.T) {
 
 // Each mount asks storage for the locations of its chunks and probes one, and leaves the rest to the zone's first download.
 func TestBackgroundDownloadsTakeOneCopyPerZone(t *testing.T) {
-	f := startFanOut(t, "--peer-timeout=1m")
+	f := startFanOut(t, compressingFlag, "--peer-timeout=1m")
 	var mounts errgroup.Group
 	for _, executor := range f.executors {
 		path := f.cluster.NewPath()
@@ -174,6 +176,29 @@ func TestBackgroundDownloadsTakeOneCopyPerZone(t *testing.T) {
 	hedged := sumMetric(f.executors, "snapws_pack_hedges_total") * maxHedgeBytes / f.compressedBytes
 	require.LessOrEqual(t, sent, 3.3+hedged)
 	require.LessOrEqual(t, maxReceived, 1.1+hedged)
+}
+
+func TestHolderSendsTheContentOnce(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 4, ExecutorFlags: []string{"--peer-timeout=1m"}})
+	holder, reader, source := cluster.Executors[0], cluster.Executors[3], cluster.NewPath()
+	require.NoError(t, tree.Generate(source, tree.NewSpec(1, 400, 10_000_000)))
+	expected, err := tree.Scan(source)
+	require.NoError(t, err)
+	cluster.Create("ws", source)
+	_, err = holder.Client.Mount(t.Context(), "ws", cluster.NewPath(), client.MountOptions{Complete: true})
+	require.NoError(t, err)
+	testcluster.WaitUntil(t, "locate lists the holder as complete", func() bool {
+		locations, err := reader.Client.Locate(t.Context(), "ws")
+		require.NoError(t, err)
+		return len(locations) == 1 && locations[0].Complete
+	})
+	path := cluster.NewPath()
+	_, err = reader.Client.Mount(t.Context(), "ws", path, client.MountOptions{Complete: true})
+	require.NoError(t, err)
+	actual, err := tree.Scan(path)
+	require.NoError(t, err)
+	require.NoError(t, tree.CompareListings(expected, actual))
+	require.Less(t, reader.ReadMetric("snapws_fetch_bytes_total", "source=peer"), 1.1*10_000_000)
 }
 
 func TestWithoutPeerSharingStorageSendsEveryCopy(t *testing.T) {

@@ -41,6 +41,18 @@ func getIdleTime(connection net.Conn) time.Duration {
 	return time.Duration(getTCPInfo(socket).Last_data_recv) * time.Millisecond
 }
 
+// GetDeliveryRate returns the kernel's latest estimate of the bytes per second that the connection of ctx delivers.
+// It is 0 if there is none, or Serve has not accepted the connection.
+func GetDeliveryRate(ctx context.Context) uint64 {
+	if admitted, ok := ctx.Value(connectionKey{}).(*admittedConnection); ok {
+		if tcpConnection, ok := admitted.Conn.(*net.TCPConn); ok {
+			socket, _ := tcpConnection.SyscallConn() // It fails only for a nil connection.
+			return getTCPInfo(socket).Delivery_rate
+		}
+	}
+	return 0
+}
+
 // getDescriptor returns the number of connection's file descriptor, or 0 if it is no TCP connection.
 func getDescriptor(connection net.Conn) (number uint64) {
 	if tcpConnection, ok := connection.(*net.TCPConn); ok {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"connectrpc.com/connect"
 	pool "github.com/libp2p/go-buffer-pool"
@@ -20,8 +21,10 @@ const (
 	maxFrameBytes  = chunk.MaxEncodedSize + 4*maxFrameChunks
 )
 
-func (n *Network) getPeer(source *pb.PeerSource) pbconnect.PeerServiceClient {
-	return pbconnect.NewPeerServiceClient(n.peerClient, "https://"+source.GetAddress(), connect.WithReadMaxBytes(maxFrameBytes))
+// getPeer returns a client for one stream, which receives the data of each frame in buffer.
+func (n *Network) getPeer(source *pb.PeerSource, buffer []byte) pbconnect.PeerServiceClient {
+	return pbconnect.NewPeerServiceClient(n.peerClient, "https://"+source.GetAddress(),
+		connect.WithReadMaxBytes(maxFrameBytes), connect.WithCodec(frameCodec{buffer}))
 }
 
 // reportFailure records why source was abandoned, and returns its name if the tracker should stop offering it.
@@ -80,7 +83,7 @@ func (n *Network) deliverFrame(frame *pb.PeerFrame, refs []chunk.Ref, isRelayed 
 		for index, content := range chunks {
 			hashes[index] = content.Hash
 		}
-		n.frames.Add(computeFrameKey(hashes), frame.GetData())
+		n.frames.Add(computeFrameKey(hashes), slices.Clone(frame.GetData()))
 	}
 	return deliver(chunks)
 }

@@ -1,9 +1,11 @@
 package peer
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/proto/pb"
@@ -34,4 +36,28 @@ func FuzzParseFrames(f *testing.F) {
 			require.Len(t, frames[1], int(secondLength))
 		}
 	})
+}
+
+func FuzzFrameCodecAgreesWithProtobuf(f *testing.F) {
+	for _, frame := range []*pb.PeerFrame{{Starved: true}, {Data: []byte("data"), Index: 3, Omitted: []uint32{1, 2}}, {Data: make([]byte, 100)}} {
+		encoded, err := proto.Marshal(frame)
+		require.NoError(f, err)
+		f.Add(encoded)
+		f.Add(encoded[:len(encoded)-1])
+		f.Add(slices.Concat(encoded, encoded))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var expected, actual pb.PeerFrame
+		expectedErr, err := proto.Unmarshal(encoded, &expected), frameCodec{make([]byte, 16)}.Unmarshal(encoded, &actual)
+		require.Equal(t, expectedErr == nil, err == nil, "%v, %v", expectedErr, err)
+		require.True(t, err != nil || proto.Equal(&expected, &actual))
+	})
+}
+
+func TestFrameCodecReusesItsBuffer(t *testing.T) {
+	encoded, err := proto.Marshal(&pb.PeerFrame{Data: []byte("data"), Index: 1})
+	require.NoError(t, err)
+	codec, frame := frameCodec{make([]byte, 16)}, &pb.PeerFrame{}
+	require.NoError(t, codec.Unmarshal(encoded, frame))
+	require.Same(t, &codec.buffer[0], &frame.Data[0])
 }

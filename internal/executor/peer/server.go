@@ -31,6 +31,8 @@ const (
 	sendTimeout = 30 * time.Second
 	// workersPerStream is how many frames of a stream are read and compressed at once.
 	workersPerStream = 2
+	// minUncompressedRate is the delivery rate of a connection, in bytes per second, from which frames are sent uncompressed.
+	minUncompressedRate = 64 << 20
 )
 
 // Handler serves this executor's cache to other executors.
@@ -50,10 +52,16 @@ type server struct{ *Network }
 // upload is one stream to a peer.
 type upload struct {
 	workspace *cache.Workspace
-	frames    chan *pb.PeerFrame
+	frames    chan outgoingFrame
 }
 
-func (u *upload) send(ctx context.Context, frame *pb.PeerFrame) error {
+// outgoingFrame's Data is in buffer, which is from the pool, or else buffer is nil.
+type outgoingFrame struct {
+	*pb.PeerFrame
+	buffer []byte
+}
+
+func (u *upload) send(ctx context.Context, frame outgoingFrame) error {
 	select {
 	case u.frames <- frame:
 		return nil
@@ -78,7 +86,7 @@ func (s server) serve(
 	}
 	defer s.uploadSlots.Release(1)
 
-	u := &upload{frames: make(chan *pb.PeerFrame, 1)}
+	u := &upload{frames: make(chan outgoingFrame, 1)}
 	controller := ctx.Value(controllerKey{}).(*http.ResponseController)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
@@ -91,7 +99,7 @@ func (s server) serve(
 	})
 	group.Go(func() error {
 		for open := true; ; {
-			frame := &pb.PeerFrame{}
+			frame := outgoingFrame{PeerFrame: &pb.PeerFrame{}}
 			select {
 			case frame, open = <-u.frames:
 			case <-time.After(streamHeartbeatInterval):
@@ -104,10 +112,11 @@ func (s server) serve(
 			}
 			frame.Starved = len(u.frames) == 0 && !hasBacklog()
 			_ = controller.SetWriteDeadline(time.Now().Add(sendTimeout))
-			if err := stream.Send(frame); err != nil {
+			if err := stream.Send(frame.PeerFrame); err != nil {
 				return err
 			}
 			sentBytes.Add(float64(len(frame.GetData())))
+			pool.Put(frame.buffer)
 		}
 	})
 	return group.Wait()
@@ -143,7 +152,8 @@ func (s server) ReadPeerChunks(ctx context.Context, request *pb.ReadPeerChunksRe
 					if !request.GetIsAwaited() {
 						s.config.WaitForQuiet(ctx)
 					}
-					if frame := s.buildFrame(u.workspace, frames[index]); frame != nil {
+					frame := s.buildFrame(u.workspace, frames[index], s.shouldCompress(request, transport.GetDeliveryRate(ctx)))
+					if len(frame.GetData()) > 0 {
 						frame.Index = uint32(index)
 						if failpoint.Inject(ctx, "peer.corrupt-frame", index) != nil {
 							frame.Data = slices.Clone(frame.Data)
@@ -195,29 +205,38 @@ func computeFrameKey(hashes []chunk.Hash) chunk.Hash {
 	return chunk.ComputeHash(chunk.JoinHashes(hashes))
 }
 
-// buildFrame returns the verified chunks that the workspace has of a frame, or nil if it has none.
-func (s server) buildFrame(workspace *cache.Workspace, hashes []chunk.Hash) *pb.PeerFrame {
+// shouldCompress reports whether the next frame of a stream is worth compressing, which costs both sides more than sending it as it is.
+// It is where the link is the limit, and in a chain of relays, whose later members forward the result. See journal/bulk-transfer.md.
+func (s server) shouldCompress(request *pb.ReadPeerChunksRequest, deliveryRate uint64) bool {
+	return request.GetRank() != 0 || s.config.UploadRateLimit > 0 || deliveryRate < minUncompressedRate
+}
+
+// buildFrame returns the verified chunks that the workspace has of a frame. The result has no data if there is none.
+func (s server) buildFrame(workspace *cache.Workspace, hashes []chunk.Hash, isCompressed bool) outgoingFrame {
 	key := computeFrameKey(hashes)
 	if encoded, found := s.frames.Get(key); found {
-		return &pb.PeerFrame{Data: encoded}
+		return outgoingFrame{PeerFrame: &pb.PeerFrame{Data: encoded}}
 	}
-	frame, buffer := &pb.PeerFrame{}, pool.Get(chunk.MaxSize)
-	defer pool.Put(buffer)
-	length := 0
+	frame := outgoingFrame{PeerFrame: &pb.PeerFrame{}, buffer: pool.Get(chunk.MaxEncodedSize)}
+	headerLength := len(chunk.AppendRawHeader(frame.buffer[:0]))
+	length := headerLength
 	for position, hash := range hashes {
-		if data, err := workspace.ReadChunk(hash, buffer[length:]); err == nil && length+len(data) <= chunk.MaxSize {
+		if data, err := workspace.ReadChunk(hash, frame.buffer[length:]); err == nil && length+len(data) <= chunk.MaxEncodedSize {
 			length += len(data)
 		} else {
 			frame.Omitted = append(frame.Omitted, uint32(position))
 		}
 	}
-	if length == 0 {
-		return nil
+	content := frame.buffer[headerLength:length]
+	if len(content) == 0 {
+		return frame
 	}
-	encoded := pool.Get(2 * chunk.MaxSize)
-	defer pool.Put(encoded)
-	if frame.Data = slices.Clone(chunk.EncodeIfCompressible(encoded[:0], buffer[:length])); len(frame.Omitted) == 0 && len(frame.Data) < length {
-		s.frames.Add(key, frame.Data)
+	if frame.Data = frame.buffer[:length]; isCompressed && chunk.MayCompress(content) {
+		defer pool.Put(frame.buffer)
+		frame.buffer = pool.Get(2 * chunk.MaxSize)
+		if frame.Data = chunk.Encode(frame.buffer[:0], content); len(frame.Omitted) == 0 && len(frame.Data) < len(content) {
+			s.frames.Add(key, slices.Clone(frame.Data))
+		}
 	}
 	return frame
 }

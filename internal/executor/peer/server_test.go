@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"net/http/httptest"
@@ -49,4 +50,49 @@ func TestRelayThatWaitsForItsSourceSendsStarvedHeartbeats(t *testing.T) {
 	require.True(t, stream.Receive(), stream.Err())
 	require.Empty(t, stream.Msg().GetData())
 	require.True(t, stream.Msg().GetStarved())
+}
+
+func TestFramesAreCompressedForSlowLinksAndRelays(t *testing.T) {
+	holderRequest, relayRequest := &pb.ReadPeerChunksRequest{}, &pb.ReadPeerChunksRequest{Rank: 2}
+	uncapped, capped := server{&Network{}}, server{&Network{config: Config{UploadRateLimit: 1 << 30}}}
+	require.False(t, uncapped.shouldCompress(holderRequest, minUncompressedRate))
+	require.True(t, uncapped.shouldCompress(holderRequest, minUncompressedRate-1))
+	require.True(t, uncapped.shouldCompress(relayRequest, minUncompressedRate))
+	require.True(t, capped.shouldCompress(holderRequest, minUncompressedRate))
+}
+
+func TestFrameIsCompressedOnceAndOnlyOnRequest(t *testing.T) {
+	c, err := cache.Open(cache.Config{Directory: t.TempDir()})
+	require.NoError(t, err)
+	workspace, err := c.Acquire(id.New[id.Workspace]())
+	require.NoError(t, err)
+	defer workspace.Release()
+	var refs []chunk.Ref
+	var contents []chunk.Content
+	for _, text := range []string{"ab", "cd", "missing"} {
+		data := bytes.Repeat([]byte(text), chunk.MaxSize/2)[:chunk.MaxSize/2]
+		hash := chunk.ComputeHash(data)
+		contents, refs = append(contents, chunk.Content{Hash: hash, Data: data}), append(refs, chunk.Ref{Hash: hash, Size: len(data)})
+	}
+	writer, err := workspace.NewWriter(refs[:2])
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, writer.Put(contents[:2]...))
+	s := server{&Network{}}
+	s.frames, err = lru.New[chunk.Hash, []byte](1)
+	require.NoError(t, err)
+
+	hashes := []chunk.Hash{refs[0].Hash, refs[1].Hash, refs[2].Hash}
+	for step, expected := range []struct {
+		chunkCount                int
+		isRequested, isCompressed bool
+	}{{3, false, false}, {3, true, true}, {3, false, false}, {2, false, false}, {2, true, true}, {2, false, true}} {
+		frame := s.buildFrame(workspace, hashes[:expected.chunkCount], expected.isRequested)
+		require.Equal(t, expected.isCompressed, len(frame.GetData()) < chunk.MaxSize, "step %d", step)
+		decoded, err := decodeFrame(frame.PeerFrame, refs[:expected.chunkCount], nil)
+		require.NoError(t, err)
+		require.Equal(t, contents[:2], decoded)
+		clear(frame.buffer) // The cached frame must not be in a buffer that the pool reuses.
+	}
+	require.Empty(t, s.buildFrame(workspace, hashes[2:], false).GetData())
 }

@@ -43,6 +43,9 @@ func Encode(destination, data []byte) []byte {
 	return append(append(destination[:start], encodingRaw), data...)
 }
 
+// AppendRawHeader appends the start of uncompressed encoded data. The content follows it as it is.
+func AppendRawHeader(destination []byte) []byte { return append(destination, encodingRaw) }
+
 // Decode is the inverse of Encode. The result aliases either encoded or buffer, which may be nil.
 func Decode(buffer, encoded []byte) ([]byte, error) {
 	if len(encoded) == 0 || len(encoded) > MaxEncodedSize {

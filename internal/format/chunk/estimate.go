@@ -8,15 +8,23 @@ const (
 	maxCompressibleBits = 7.5
 )
 
-// EncodeIfCompressible is Encode without the attempt to compress data whose samples all look random.
-func EncodeIfCompressible(destination, data []byte) []byte {
+// MayCompress is false for data whose samples all look random.
+func MayCompress(data []byte) bool {
 	if len(data) < sampleCount*sampleSize {
-		return Encode(destination, data)
+		return true
 	}
 	for index := range sampleCount {
 		if sample := data[index*(len(data)/sampleCount):][:sampleSize]; compress.ShannonEntropyBits(sample) < maxCompressibleBits*sampleSize {
-			return Encode(destination, data)
+			return true
 		}
 	}
-	return append(append(destination, encodingRaw), data...)
+	return false
+}
+
+// EncodeIfCompressible is Encode without the attempt to compress data that MayCompress rejects.
+func EncodeIfCompressible(destination, data []byte) []byte {
+	if MayCompress(data) {
+		return Encode(destination, data)
+	}
+	return append(AppendRawHeader(destination), data...)
 }
