@@ -17,14 +17,32 @@ The balance existed because `FITRIM` skips the free blocks from which metadata i
 | Overwrite a layer's files before deleting them | Every run pays, and it misses what the run itself deleted. Not built. |
 | Trim, and move the metadata's allocation with a scrub | Nothing shows whether it moved. Not built. |
 | Freeze the file system, read its trees, and zero the rest of the image's file | Built, in commit e7f261b, and removed: see below. |
-| **Trim, overwrite the free tree blocks through Btrfs, and wait for preallocated ones** | Chosen. |
+| **Trim, overwrite the free tree blocks through Btrfs, and replace the extents that have unwritten blocks** | Chosen. |
 
 After the trim, the executor lists the free tree blocks from the extent tree, and reads each in the image's file. While one is neither zeros nor newer than the trim, it creates and deletes
 long links, so that Btrfs itself overwrites it. The executor never writes to the image, so no race can harm a layer.
 
-Nothing but its run can safely change a preallocated extent. If one covers old bytes, the purge lists the executor until that range is written or deleted, or its mount ends.
-Later preallocations do not prolong that wait: a first version waited for all of them, and under a stress test never ended.
-It is unbounded beside a mount that stays for days, and is the price of having no freeze. The unwritten rest of an extent whose file was shortened is not found.
+A data block is *suspect* if it has other bytes than zeros after the first trim, and is no live file's written content. It stays so until it is zeros, has changed, or is such content.
+The erasure ends when none is left. Later preallocations do not prolong it: a first version waited for all of them, and under a stress test never ended.
+
+### Replacing an extent
+
+No trim reaches a suspect block in an extent that is in use: a preallocated one, or the rest of one whose file was shortened.
+
+| option | verdict |
+| --- | --- |
+| Wait until the run writes or deletes the file | The first design. It is unbounded beside a mount that stays for days. |
+| Zero the blocks in the image's file, or punch and preallocate the file's range again | Each can overwrite a concurrent write of the run. A lease would exclude that only for a closed file, and expires while the executor is paused. Not built. |
+| Dirty the pages through a mapping | It changes the modification time, and races with direct I/O. Not built. |
+| Snapshot the subvolume, which stops writes in place, and then zero the blocks | It would also reach beyond a file's end. But every later overwrite in that layer would be copied, as after a relocation. Not built. |
+| Mount with `discard=sync`, so that no free block has content | A loop device discards by punching holes, so the image would no longer be allocated. Not built. |
+| **Copy the file's ranges, and switch the file to the copy with `FIDEDUPERANGE`** | Chosen. The kernel compares and switches under the file's locks, and changes no timestamp. |
+
+The range is cloned first. While the clone exists, Btrfs writes each changed block elsewhere, so a block either still equals the copy or has left the extent, and one pass suffices beside any writer.
+The layer's quota is raised by the extent's size meanwhile. After a kill, the mount is charged for both extents until the next executor has finished the replacement.
+
+The first version wrote the whole copy before it switched the file. The test that kills the executor then found the mount over its limit for good: 4 MiB of the file kept a copy of 12 MiB.
+Each piece of 4 MiB is now an extent of its own.
 
 ### The freeze
 

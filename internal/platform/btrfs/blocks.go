@@ -1,31 +1,23 @@
 package btrfs
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-	"slices"
 )
 
 // These are the IDs of trees, and the types of their items, in the on-disk format.
 const (
-	rootTreeID, extentTreeID, topSubvolumeID = 1, 2, 5
-	firstFreeObjectID, lastFreeObjectID      = 256, math.MaxUint64 - 255
+	rootTreeID, extentTreeID, topSubvolumeID, quotaTreeID = 1, 2, 5, 8
+	firstFreeObjectID, lastFreeObjectID                   = 256, math.MaxUint64 - 255
 
-	fileExtentType, rootItemType, extentItemType, metadataItemType, chunkItemType = 108, 132, 168, 169, 228
+	fileExtentType, rootItemType, extentItemType, metadataItemType, chunkItemType, quotaLimitType = 108, 132, 168, 169, 228, 244
 )
 
 // TreeBlockBytes is the size of a block of metadata.
 const TreeBlockBytes = nodeBytes
-
-// A Range has the bytes from Start up to, but not including, End.
-type Range struct{ Start, End int64 }
-
-// CompareRanges orders ranges by their start.
-func CompareRanges(a, b Range) int { return cmp.Compare(a.Start, b.Start) }
 
 // An item is the key and the data of an entry of a tree.
 type item struct {
@@ -74,22 +66,26 @@ func (a *searchArgument) visitItems(descriptor int, treeID uint64, visit func(it
 
 // A blockGroup maps a range of logical addresses to the device.
 type blockGroup struct {
-	logical      Range
-	deviceOffset int64
-	isMetadata   bool
+	logical            Range
+	deviceOffset       int64
+	isData, isMetadata bool
+}
+
+func (g blockGroup) getDeviceRange() Range {
+	return Range{g.deviceOffset, g.deviceOffset + g.logical.GetLength()}
 }
 
 // listBlockGroups returns them in the order of their logical addresses.
 func listBlockGroups(descriptor int) (groups []blockGroup, err error) {
-	const flagsOffset, metadataFlag, stripeCountOffset, stripeOffsetOffset = 24, 1 << 2, 44, 56
+	const flagsOffset, dataFlag, metadataFlag, stripeCountOffset, stripeOffsetOffset = 24, 1, 1 << 2, 44, 56
 	searchErr := new(searchArgument).visitItems(descriptor, chunkTreeID, func(i item) {
 		if i.itemType != chunkItemType {
 			return
 		} else if stripeCount := binary.LittleEndian.Uint16(i.data[stripeCountOffset:]); stripeCount != 1 {
 			err = fmt.Errorf("the block group at %d has %d stripes, expected 1", i.offset, stripeCount)
 		}
-		logical := Range{int64(i.offset), int64(i.offset) + i.readInteger(0)}
-		groups = append(groups, blockGroup{logical, i.readInteger(stripeOffsetOffset), i.readInteger(flagsOffset)&metadataFlag != 0})
+		logical, flags := Range{int64(i.offset), int64(i.offset) + i.readInteger(0)}, i.readInteger(flagsOffset)
+		groups = append(groups, blockGroup{logical, i.readInteger(stripeOffsetOffset), flags&dataFlag != 0, flags&metadataFlag != 0})
 	})
 	return groups, errors.Join(searchErr, err)
 }
@@ -98,7 +94,7 @@ func listBlockGroups(descriptor int) (groups []blockGroup, err error) {
 func GetAssignedEnd(descriptor int) (end int64, _ error) {
 	groups, err := listBlockGroups(descriptor)
 	for _, group := range groups {
-		end = max(end, group.deviceOffset+group.logical.End-group.logical.Start)
+		end = max(end, group.getDeviceRange().End)
 	}
 	return end, err
 }
@@ -134,54 +130,15 @@ func IsBlockOlder(device io.ReaderAt, offset int64, transactionID uint64) (bool,
 	return !isNewer && block != [nodeBytes]byte{}, errors.Join(blockErr, uuidErr)
 }
 
-// ListPreallocated returns the ascending ranges of the device that files have preallocated and not written: those of the top subvolume, or else of all others.
-func ListPreallocated(descriptor int, isTop bool) ([]Range, error) {
-	const kindOffset, preallocatedKind, addressOffset, startOffset, bytesOffset = 20, 2, 21, 37, 45
-	var err error
-	search, treeIDs := new(searchArgument), []uint64{topSubvolumeID}
-	if !isTop {
-		treeIDs = nil
-		err = search.visitItems(descriptor, rootTreeID, func(i item) {
-			if i.itemType == rootItemType && i.objectID >= firstFreeObjectID && i.objectID <= lastFreeObjectID {
-				treeIDs = append(treeIDs, i.objectID)
-			}
-		})
-	}
-	var logicalRanges []Range
-	for _, treeID := range treeIDs {
-		err = cmp.Or(err, search.visitItems(descriptor, treeID, func(i item) {
-			if i.itemType == fileExtentType && i.data[kindOffset] == preallocatedKind {
-				start := i.readInteger(addressOffset) + i.readInteger(startOffset)
-				logicalRanges = append(logicalRanges, Range{start, start + i.readInteger(bytesOffset)})
-			}
-		}))
-	}
-	ranges, mapErr := mapToDevice(descriptor, logicalRanges)
-	return mergeRanges(ranges), errors.Join(err, mapErr)
-}
-
-// mapToDevice takes the ranges of extents, none of which spans two block groups. It omits those whose group was freed.
-func mapToDevice(descriptor int, logicalRanges []Range) (ranges []Range, _ error) {
+// ListDataRanges returns the ascending ranges of the device in which Btrfs allocates the content of files.
+func ListDataRanges(descriptor int) (ranges []Range, _ error) {
+	const stripeBytes, secondSuperblockOffset, thirdSuperblockOffset = 64 << 10, 64 << 20, 256 << 30
 	groups, err := listBlockGroups(descriptor)
-	for _, r := range logicalRanges {
-		index, _ := slices.BinarySearchFunc(groups, r.Start, func(group blockGroup, start int64) int { return cmp.Compare(group.logical.End-1, start) })
-		if index < len(groups) && groups[index].logical.Start <= r.Start {
-			shift := groups[index].deviceOffset - groups[index].logical.Start
-			ranges = append(ranges, Range{r.Start + shift, r.End + shift})
+	for _, group := range groups {
+		if group.isData {
+			ranges = append(ranges, group.getDeviceRange())
 		}
 	}
-	return ranges, err
-}
-
-func mergeRanges(ranges []Range) []Range {
-	slices.SortFunc(ranges, CompareRanges)
-	merged := ranges[:0]
-	for _, r := range ranges {
-		if last := len(merged) - 1; last >= 0 && r.Start <= merged[last].End {
-			merged[last].End = max(merged[last].End, r.End)
-		} else {
-			merged = append(merged, r)
-		}
-	}
-	return merged
+	superblocks := []Range{{secondSuperblockOffset, secondSuperblockOffset + stripeBytes}, {thirdSuperblockOffset, thirdSuperblockOffset + stripeBytes}}
+	return SubtractRanges(MergeRanges(ranges), superblocks), err
 }

@@ -1,4 +1,4 @@
-// Package btrfs formats and controls a Btrfs with one device. Each descriptor parameter is an open directory of that file system.
+// Package btrfs formats and controls a Btrfs with one device. Each descriptor parameter is an open file or directory of that file system.
 package btrfs
 
 import (
@@ -79,16 +79,34 @@ func setGroupLimit(descriptor int, groupID uint64, byteCount int64) error {
 	return callIoctl(descriptor, "BTRFS_IOC_QGROUP_LIMIT", 0x8030942b, &limit)
 }
 
-// JoinParentGroup makes SetParentQuota cover descriptor's subvolume. It is idempotent.
-func JoinParentGroup(descriptor int) error {
+func getSubvolumeID(descriptor int) (uint64, error) {
 	lookup := struct {
 		treeID, objectID uint64
 		_                [4080]byte
 	}{objectID: firstFreeObjectID}
-	if err := errors.Join(callIoctl(descriptor, "BTRFS_IOC_INO_LOOKUP", 0xd0009412, &lookup), createParentGroup(descriptor)); err != nil {
+	err := callIoctl(descriptor, "BTRFS_IOC_INO_LOOKUP", 0xd0009412, &lookup)
+	return lookup.treeID, err
+}
+
+// GetQuota returns the byteCount of the last SetQuota for descriptor's subvolume.
+func GetQuota(descriptor int) (byteCount int64, _ error) {
+	const maxReferencedOffset = 8
+	subvolumeID, err := getSubvolumeID(descriptor)
+	searchErr := new(searchArgument).visitItems(descriptor, quotaTreeID, func(i item) {
+		if i.itemType == quotaLimitType && i.offset == subvolumeID {
+			byteCount = i.readInteger(maxReferencedOffset)
+		}
+	})
+	return byteCount, errors.Join(err, searchErr)
+}
+
+// JoinParentGroup makes SetParentQuota cover descriptor's subvolume. It is idempotent.
+func JoinParentGroup(descriptor int) error {
+	subvolumeID, err := getSubvolumeID(descriptor)
+	if err := errors.Join(err, createParentGroup(descriptor)); err != nil {
 		return err
 	}
-	return ignoreErrno(callIoctl(descriptor, "BTRFS_IOC_QGROUP_ASSIGN", 0x40189429, &[3]uint64{1, lookup.treeID, parentGroupID}), unix.EEXIST)
+	return ignoreErrno(callIoctl(descriptor, "BTRFS_IOC_QGROUP_ASSIGN", 0x40189429, &[3]uint64{1, subvolumeID, parentGroupID}), unix.EEXIST)
 }
 
 // GetFreeMetadataBytes returns the unused space of the block groups for metadata, less the kernel's own reserve. It does no I/O.

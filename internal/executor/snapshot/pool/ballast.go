@@ -38,7 +38,7 @@ func (i *image) addBallast(byteCount int64) error {
 
 // deallocateBallast updates the fields of the ballast, and frees the blocks under its new ranges.
 func (i *image) deallocateBallast() error {
-	ranges, err := btrfs.ListPreallocated(i.root, true)
+	ranges, err := btrfs.ListPreallocated(i.root)
 	if err != nil || len(ranges) == 0 {
 		return err
 	}

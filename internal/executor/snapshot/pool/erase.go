@@ -1,13 +1,11 @@
 package pool
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,20 +20,23 @@ import (
 	"github.com/quillfern/snapws/internal/platform/btrfs"
 )
 
-// An erasure neither relocates a block nor freezes the file system. A trim misses two kinds of blocks, which it finds in the image's file:
-// it has Btrfs overwrite the free tree blocks, and waits for the preallocated ones. See journal/pool-without-relocation.md.
+// An erasure does not freeze the file system, relocate a block group or write to the image's file. A trim misses two kinds of blocks, which the erasure
+// finds in that file: it has Btrfs overwrite the free tree blocks, and replaces the extents that have unwritten blocks. See journal/pool-without-relocation.md.
 const (
 	// fillerName is a directory in the root of an image, with up to maxFillerCount links. Each takes about one tree block.
 	fillerName, maxFillerCount = "filler", 512
 	// A block that fillerRoundsPerTrim rounds have not reached may have become one that a trim discards. maxFillerRounds pass a whole block group.
 	fillerRoundsPerTrim, maxFillerRounds = 8, 1024
+	// maxTrimsPerCall bounds the work of one eraseFreedBlocks. The next call continues it.
+	maxTrimsPerCall = 8
 )
 
-// A pendingErasure began at startTime, and waits for ranges: preallocated ones that covered earlier content at each of its trims.
-// Later preallocations do not prolong it, so it ends although new runs keep making them.
+// A pendingErasure began at startTime. Its suspect blocks only become fewer, so it ends although runs keep freeing and preallocating others.
 type pendingErasure struct {
 	startTime time.Time
-	ranges    []btrfs.Range
+	// transactionID is that of the first trim, or 0 until that has been examined.
+	transactionID uint64
+	suspects      suspectBlocks
 }
 
 // eraseFreedBlocks returns the time before which the layers ended whose content the file no longer has.
@@ -52,14 +53,11 @@ func (i *image) eraseFreedBlocks(ctx context.Context, startTime time.Time) (eras
 	if pending == nil && !i.hasFreedBlocks.Swap(false) {
 		return startTime, nil
 	} else if pending == nil {
-		pending = &pendingErasure{startTime, []btrfs.Range{{End: math.MaxInt64}}}
+		pending = &pendingErasure{startTime: startTime}
 		i.pendingErasure = pending
 	}
 	if err := i.advanceErasure(ctx, pending); err != nil {
 		return time.Time{}, err
-	} else if len(pending.ranges) > 0 {
-		return time.Time{}, apierror.New(apierror.Busy,
-			"%q has earlier content under a mount's preallocated file, until that is written, deleted or unmounted", i.path)
 	}
 	i.pendingErasure = nil
 	if !i.hasFreedBlocks.Load() {
@@ -68,25 +66,52 @@ func (i *image) eraseFreedBlocks(ctx context.Context, startTime time.Time) (eras
 	return pending.startTime, nil
 }
 
-// advanceErasure narrows pending.ranges. It does not trim while they are unchanged.
+// advanceErasure returns nil once pending has no suspect block.
 func (i *image) advanceErasure(ctx context.Context, pending *pendingErasure) error {
-	if isFirst := pending.ranges[0].End == math.MaxInt64; !isFirst {
-		if ranges, err := i.listUnerasedRanges(pending.ranges); err != nil || slices.Equal(ranges, pending.ranges) {
+	for range maxTrimsPerCall {
+		if pending.transactionID != 0 {
+			if err := i.replaceSuspectExtents(ctx, pending.suspects); err != nil {
+				return err
+			}
+		}
+		if err := i.trimAndExamine(ctx, pending); err != nil || len(pending.suspects) == 0 {
 			return err
 		}
 	}
+	return apierror.New(apierror.Busy, "%q still has %d blocks that may be from ended mounts", i.path, len(pending.suspects))
+}
+
+// trimAndExamine trims the image, and updates pending only if it succeeds.
+func (i *image) trimAndExamine(ctx context.Context, pending *pendingErasure) error {
+	previousRanges, err := btrfs.ListDataRanges(i.root) // Btrfs may delete a block group that the trim found in use.
+	if err != nil {
+		return err
+	}
 	transactionID, err := i.trimFreeBlocks()
-	if err == nil {
-		err = i.overwriteFreeTreeBlocks(ctx, transactionID)
+	if err != nil {
+		return err
+	}
+	dataRanges, rangesErr := btrfs.ListDataRanges(i.root)
+	references, err := btrfs.ListReferences(i.root)
+	if err = errors.Join(rangesErr, err); err != nil {
+		return err
+	}
+	unwritten := btrfs.SubtractRanges(btrfs.MergeRanges(append(dataRanges, previousRanges...)), listWrittenRanges(references))
+	var suspects suspectBlocks
+	if pending.transactionID == 0 {
+		suspects, err = readNonzeroBlocks(ctx, i.file, unwritten)
+	} else {
+		transactionID = pending.transactionID
+		suspects, err = pending.suspects.selectUnchanged(ctx, i.file, unwritten)
 	}
 	if err != nil {
 		return err
 	}
-	ranges, err := i.listUnerasedRanges(pending.ranges)
-	if err = errors.Join(err, i.file.Sync()); err == nil {
-		pending.ranges = ranges
+	if err := errors.Join(i.overwriteFreeTreeBlocks(ctx, transactionID), i.file.Sync()); err != nil {
+		return err
 	}
-	return err
+	pending.transactionID, pending.suspects = transactionID, suspects
+	return nil
 }
 
 // trimFreeBlocks punches them out of the file, and allocates them again. A loop device has no other way to zero them,
@@ -142,40 +167,4 @@ func (i *image) writeFiller(linkCount int) error {
 	}
 	_, commitErr := btrfs.CommitTransaction(i.root)
 	return errors.Join(err, commitErr, snapshot.RemoveTree(i.root, fillerName))
-}
-
-// listUnerasedRanges returns the parts of the ascending candidates that a layer has preallocated over other bytes than zeros.
-// Only that layer's run can overwrite or free them.
-func (i *image) listUnerasedRanges(candidates []btrfs.Range) (unerased []btrfs.Range, err error) {
-	preallocated, err := btrfs.ListPreallocated(i.root, false)
-	buffer := make([]byte, 1<<20)
-	for err == nil && len(preallocated) > 0 && len(candidates) > 0 {
-		common := btrfs.Range{Start: max(preallocated[0].Start, candidates[0].Start), End: min(preallocated[0].End, candidates[0].End)}
-		var hasContent bool
-		if hasContent, err = i.hasContent(common, buffer); hasContent {
-			unerased = append(unerased, common)
-		}
-		if preallocated[0].End == common.End {
-			preallocated = preallocated[1:]
-		} else {
-			candidates = candidates[1:]
-		}
-	}
-	return unerased, err
-}
-
-// hasContent reports whether the file has other bytes than zeros in r, which may be empty.
-func (i *image) hasContent(r btrfs.Range, buffer []byte) (_ bool, err error) {
-	for offset := r.Start; offset < r.End; offset += int64(len(buffer)) {
-		if offset, err = unix.Seek(int(i.file.Fd()), offset, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) || err == nil && offset >= r.End {
-			break
-		} else if err != nil {
-			return false, os.NewSyscallError("lseek", err)
-		}
-		content := buffer[:min(int64(len(buffer)), r.End-offset)]
-		if _, err := i.file.ReadAt(content, offset); err != nil || bytes.Count(content, []byte{0}) != len(content) {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	mathrand "math/rand/v2"
 	"os"
 	"sync"
@@ -19,7 +21,7 @@ import (
 	"github.com/quillfern/snapws/internal/platform/btrfs"
 )
 
-const pageBytes = 4096
+const pageBytes, preallocatedBytes = 4096, 1 << 20
 
 // deleteMarkedLayer ends a layer that has stored the returned marker as content, as a name and as a link's target.
 func (f *fixture) deleteMarkedLayer() (marker []byte) {
@@ -60,24 +62,114 @@ func (f *fixture) remount(names ...string) (layers []*Layer) {
 	return layers
 }
 
-func TestErasureWaitsForPreallocatedBlocks(t *testing.T) {
+// preallocateOverMarker returns a file of l that fallocate with mode has put over a deleted layer's content, and the marker of that content.
+func (f *fixture) preallocateOverMarker(l *Layer, name string, mode uint32) (*os.File, []byte) {
+	marker := f.deleteMarkedLayer()
+	file, err := os.Create(getFilePath(l, name))
+	require.NoError(f, err)
+	f.Cleanup(func() { file.Close() })
+	require.NoError(f, errors.Join(unix.Fallocate(int(file.Fd()), mode, 0, preallocatedBytes), file.Sync()))
+	require.True(f, f.hasInImage(marker))
+	return file, marker
+}
+
+func readOpenFile(t testing.TB, file *os.File) ([]byte, unix.Stat_t) {
+	content, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+	var stat unix.Stat_t
+	require.NoError(t, errors.Join(err, unix.Fstat(int(file.Fd()), &stat)))
+	stat.Atim = unix.Timespec{}
+	return content, stat
+}
+
+func TestErasureReplacesExtentsWithUnwrittenBlocks(t *testing.T) {
+	for name, change := range map[string]func(*os.File) error{
+		"preallocated": func(*os.File) error { return nil },
+		"shortened":    func(file *os.File) error { return file.Truncate(pageBytes + 3) },
+		"unlinked":     func(file *os.File) error { return os.Remove(file.Name()) },
+		"punched": func(file *os.File) error {
+			return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 2*pageBytes, preallocatedBytes-3*pageBytes)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const sizeLimit = preallocatedBytes * 3 / 2
+			f := newFixture(t, 64<<20)
+			l := f.createLayer("live", sizeLimit)
+			file, marker := f.preallocateOverMarker(l, "table", 0)
+			_, err := file.Write(bytes.Repeat([]byte("row"), 2000))
+			require.NoError(t, errors.Join(err, file.Sync(), change(file), file.Sync()))
+			expectedContent, expectedStat := readOpenFile(t, file)
+			expectedQuota, err := btrfs.GetQuota(int(file.Fd()))
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, expectedQuota, int64(sizeLimit))
+
+			f.eraseAll()
+			require.False(t, f.hasInImage(marker))
+			f.requireAllocated()
+			require.NoError(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+			content, stat := readOpenFile(t, file)
+			require.True(t, bytes.Equal(expectedContent, content))
+			require.Equal(t, expectedStat, stat)
+			quota, err := btrfs.GetQuota(int(file.Fd()))
+			require.NoError(t, err)
+			require.Equal(t, expectedQuota, quota)
+			// The old extent is no longer charged, and the new one is overwritten in place.
+			_, err = file.WriteAt(content[pageBytes:], pageBytes)
+			require.NoError(t, errors.Join(err, file.Sync()))
+		})
+	}
+}
+
+// A database rewrites its header faster than a copy of it can be compared.
+func TestErasureReplacesTheExtentOfAFileThatIsBeingWritten(t *testing.T) {
 	f := newFixture(t, 64<<20)
-	l, marker := f.createLayer("live", 0), f.deleteMarkedLayer()
-	file, err := os.Create(getFilePath(l, "journal"))
+	file, marker := f.preallocateOverMarker(f.createLayer("live", 0), "database", 0)
+	const mappedBytes = 64 * pageBytes
+	mapping, err := unix.Mmap(int(file.Fd()), 0, mappedBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	require.NoError(t, err)
-	defer file.Close()
-	require.NoError(t, errors.Join(unix.Fallocate(int(file.Fd()), 0, 0, 256<<10), file.Sync()))
-	require.True(t, f.hasInImage(marker))
+	expected := make([]byte, preallocatedBytes)
+	var isStopped atomic.Bool
+	var writers sync.WaitGroup
+	stopWriters := func() { isStopped.Store(true); writers.Wait() }
+	defer stopWriters()
+	writers.Go(func() {
+		for !isStopped.Load() {
+			rand.Read(expected[:8])
+			copy(mapping, expected[:8])
+			offset := mathrand.IntN(mappedBytes - 8)
+			copy(expected[offset:], expected[:8])
+			copy(mapping[offset:], expected[offset:offset+8])
+		}
+	})
+	writers.Go(func() {
+		for !isStopped.Load() {
+			offset := mappedBytes + mathrand.IntN(mappedBytes)
+			rand.Read(expected[offset : offset+100])
+			_, err := file.WriteAt(expected[offset:offset+100], int64(offset))
+			assert.NoError(t, errors.Join(err, file.Sync()))
+		}
+	})
+	f.eraseAll()
+	stopWriters()
+	require.False(t, f.hasInImage(marker))
+	require.NoError(t, errors.Join(unix.Munmap(mapping), file.Sync(), file.Close()))
+	actual, err := os.ReadFile(getFilePath(f.remount("live")[0], "database"))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual))
+}
+
+func TestErasureWaitsForBlocksBeyondTheEndOfAFile(t *testing.T) {
+	f := newFixture(t, 64<<20)
+	l := f.createLayer("live", 0)
+	file, marker := f.preallocateOverMarker(l, "journal", unix.FALLOC_FL_KEEP_SIZE)
 	startTime := time.Now()
 	for range 2 {
-		_, err = f.EraseFreedBlocks()
+		_, err := f.EraseFreedBlocks()
 		require.ErrorContains(t, err, "preallocated")
 	}
 	// A later run's preallocation over later content does not prolong the wait.
-	f.deleteMarkedLayer()
 	laterTime := time.Now()
-	later, err := os.Create(getFilePath(l, "later"))
-	require.NoError(t, errors.Join(err, unix.Fallocate(int(later.Fd()), 0, 0, 256<<10), later.Sync(), later.Close(), file.Truncate(0)))
+	f.preallocateOverMarker(l, "later", unix.FALLOC_FL_KEEP_SIZE)
+	require.NoError(t, file.Truncate(0))
 	erasedTime, err := f.EraseFreedBlocks()
 	require.NoError(t, err)
 	require.WithinRange(t, erasedTime, startTime, laterTime)
@@ -124,6 +216,9 @@ func changeFile(l *Layer, files map[string][]byte, random *mathrand.Rand) error 
 	case 0:
 		delete(files, name)
 		return os.Remove(file.Name())
+	case 2:
+		files[name] = content
+		return unix.Fallocate(int(file.Fd()), 0, int64(offset), int64(len(data)))
 	case 1:
 		files[name] = content[:offset]
 		return file.Truncate(int64(offset))

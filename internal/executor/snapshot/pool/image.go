@@ -24,7 +24,7 @@ import (
 // An image is a file with a Btrfs, whose root has the directories SUBVOLUME/LAYER, and the ballast. Its invariants:
 //
 //   - The file has a block for each byte that the file system may use, except during a trim and with Options.IsSparse.
-//   - No block of a layer is ever relocated: each later overwrite would need space, which Btrfs has not reserved.
+//   - No block group is ever relocated: each later overwrite would need space, which Btrfs has not reserved.
 //   - The file system is in no mount table, so fstrim cannot deallocate it. It lasts as long as this process or an overlay refers to it.
 //   - A subvolume has the quota of one layer, and is reused once it is empty: creating or deleting one costs a transaction commit.
 type image struct {
@@ -50,6 +50,8 @@ type image struct {
 	// parentQuotaBytes is the stored quota of all layers, 0 for none, or -1 if it is unknown. remountTime is that of the last Layer.PrepareRemount.
 	parentQuotaBytes int64
 	remountTime      time.Time
+	// quotaMutex serializes the changes of the subvolumes' quotas. No other lock is taken under it.
+	quotaMutex sync.Mutex
 	// ballastBytes is the sum of ballastRanges.
 	ballastBytes atomic.Int64
 	// hasHoles says that the file could not be allocated again after an erasure or a sparse copy.

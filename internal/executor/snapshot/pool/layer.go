@@ -86,9 +86,9 @@ func (l *Layer) SetLimit(sizeLimit int64) error {
 	}
 	defer unix.Close(subvolume)
 	if sizeLimit <= 0 || sizeLimit > maxSizeLimit {
-		return btrfs.SetQuota(subvolume, 0)
+		return l.image.setQuota(subvolume, 0)
 	}
-	return btrfs.SetQuota(subvolume, sizeLimit+overheadBytes)
+	return l.image.setQuota(subvolume, sizeLimit+overheadBytes)
 }
 
 // PrepareRemount lets overlayfs create its work directory in a layer or an image that is full. SetLimit undoes it.
@@ -152,7 +152,7 @@ func (l *Layer) eraseDirectory() error {
 		return err
 	}
 	defer unix.Close(subvolume)
-	return errors.Join(btrfs.SetQuota(subvolume, 0), snapshot.EraseTree(subvolume, l.name))
+	return errors.Join(l.image.setQuota(subvolume, 0), snapshot.EraseTree(subvolume, l.name))
 }
 
 // Close leaves the layer as it is.

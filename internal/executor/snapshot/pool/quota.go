@@ -80,3 +80,29 @@ func (l *Layer) joinParentQuota() error {
 	defer unix.Close(subvolume)
 	return btrfs.JoinParentGroup(subvolume)
 }
+
+// setQuota is btrfs.SetQuota under quotaMutex.
+func (i *image) setQuota(subvolume int, byteCount int64) error {
+	i.quotaMutex.Lock()
+	defer i.quotaMutex.Unlock()
+	return btrfs.SetQuota(subvolume, byteCount)
+}
+
+// raiseQuota adds extraBytes to the quota of the subvolume of descriptor, if it has one. restore undoes that, unless setQuota has replaced the quota.
+// After a crash, the recovery of the mount sets its quota again.
+func (i *image) raiseQuota(descriptor int, extraBytes int64) (restore func() error, _ error) {
+	i.quotaMutex.Lock()
+	defer i.quotaMutex.Unlock()
+	originalBytes, err := btrfs.GetQuota(descriptor)
+	if err != nil || originalBytes == 0 {
+		return func() error { return nil }, err
+	}
+	return func() error {
+		i.quotaMutex.Lock()
+		defer i.quotaMutex.Unlock()
+		if currentBytes, err := btrfs.GetQuota(descriptor); err != nil || currentBytes != originalBytes+extraBytes {
+			return err
+		}
+		return btrfs.SetQuota(descriptor, originalBytes)
+	}, btrfs.SetQuota(descriptor, originalBytes+extraBytes)
+}
