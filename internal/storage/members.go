@@ -32,19 +32,28 @@ func (s *service) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	if err := checkAdministrator(ctx); err != nil {
 		return nil, err
 	}
-	// A removed node may ask whether its removal is complete, but not remove a later member of its name.
-	isMember := slices.ContainsFunc(s.replica.GetMembership().GetMembers(), func(member *pb.Member) bool { return member.GetName() == request.GetName() })
-	if sender := transport.GetPeer(ctx); sender.Name != request.GetName() || isMember {
-		if err := s.replica.client.GetDenylist().Check(sender); err != nil {
-			return nil, err
-		}
-	}
+	hasName := func(member *pb.Member) bool { return member.GetName() == request.GetName() }
 	// A tick records the members, and revokes those of the last record that have left.
 	tick := &pb.Command{Operation: &pb.Command_Tick{Tick: &pb.Tick{KeepSettings: true}}}
-	if isMember {
-		_, _ = s.appendOwnCommand(ctx, tick) // The member may have joined since the last one. If the log takes no entry, the removal fails too.
+	var progress *pb.MembershipProgress
+	var err error
+	sender := transport.GetPeer(ctx)
+	switch refusal := s.replica.client.GetDenylist().Check(sender); {
+	case refusal == nil:
+		if slices.ContainsFunc(s.replica.GetMembership().GetMembers(), hasName) {
+			_, _ = s.appendOwnCommand(ctx, tick) // The member may have joined since the last one. If the log takes no entry, the removal fails too.
+		}
+		progress, err = s.members.RemoveMember(ctx, request)
+	case sender.Name != request.GetName():
+		return nil, refusal
+	default:
+		// A removed node may ask whether its removal is complete, but not remove a later member of its name.
+		// Only the leader's read tells them apart: another node can hear of the revocation before it applies the removal.
+		progress, err = s.members.RemoveMember(ctx, &pb.RemoveMemberRequest{})
+		if slices.ContainsFunc(progress.GetMembership().GetMembers(), hasName) {
+			return nil, refusal
+		}
 	}
-	progress, err := s.members.RemoveMember(ctx, request)
 	if err == nil && progress.GetWaitingFor() == "" && request.GetName() != "" {
 		err = s.enforceRevocations(ctx, tick)
 	}

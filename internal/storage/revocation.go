@@ -94,7 +94,7 @@ func (s *service) readRevocations(knownIndex uint64) (revocationList, error) {
 	})
 }
 
-// refuseRevoked leaves RemoveMember to check for itself, because a node may ask about its own removal until that is complete.
+// refuseRevoked leaves RemoveMember to check for itself, because a node may ask about its own removal, on any route, until that is complete.
 func (s *service) refuseRevoked(next http.Handler) http.Handler {
 	denylist := s.replica.client.GetDenylist()
 	guarded := denylist.Wrap(next)
@@ -105,7 +105,7 @@ func (s *service) refuseRevoked(next http.Handler) http.Handler {
 		if !isLoaded.Load() && s.replica.Status().IsRecovered && s.loadRevocations() == nil {
 			isLoaded.Store(true)
 		}
-		isRemoval := request.URL.Path == pbconnect.StorageServiceRemoveMemberProcedure
+		isRemoval := transport.GetProcedure(request) == pbconnect.StorageServiceRemoveMemberProcedure
 		switch peer := transport.GetPeer(request.Context()); {
 		case isRemoval && !transport.IsRelayed(request):
 			next.ServeHTTP(writer, request)

@@ -123,6 +123,38 @@ func TestRemovedStorageNodeIsRevoked(t *testing.T) {
 	})
 }
 
+func TestRemovedStorageNodeLearnsItsRemovalOnEveryRoute(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 5, ExecutorCount: 1})
+	removed, remaining := cluster.Storage[4], cluster.Storage[:4]
+	testcluster.RunTool(t, cluster.Binary, "cluster", "remove", removed.Name, "--identity-dir", removed.IdentityDirectory)
+	httpClient := newNodeClient(t, removed, identity.Storage)
+	for _, relay := range remaining {
+		testcluster.WaitUntil(t, "the relay enforces the revocation", func() bool {
+			api := pbconnect.NewStorageServiceClient(httpClient, transport.GetRelayURL(relay.Address, 1))
+			_, err := api.GetNodeStatus(t.Context(), &pb.GetNodeStatusRequest{})
+			return connect.CodeOf(err) == connect.CodePermissionDenied
+		})
+	}
+	for _, relay := range remaining {
+		testcluster.WaitUntil(t, "the leader answers through the relay", func() bool {
+			return slices.ContainsFunc([]uint64{1, 2, 3, 4}, func(memberID uint64) bool {
+				api := pbconnect.NewStorageServiceClient(httpClient, transport.GetRelayURL(relay.Address, memberID))
+				progress, err := api.RemoveMember(t.Context(), &pb.RemoveMemberRequest{Name: removed.Name})
+				require.NotEqual(t, connect.CodePermissionDenied, connect.CodeOf(err), err)
+				if err != nil {
+					return false
+				}
+				require.Empty(t, progress.GetWaitingFor())
+				require.Len(t, progress.GetMembership().GetMembers(), len(remaining))
+				_, err = api.RemoveMember(t.Context(), &pb.RemoveMemberRequest{Name: relay.Name})
+				require.ErrorContains(t, err, "is revoked")
+				return true
+			})
+		})
+	}
+}
+
 func TestExecutorCannotNameAnotherSender(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})

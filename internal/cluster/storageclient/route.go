@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
@@ -137,5 +139,6 @@ func sendProbe(ctx context.Context, api pbconnect.StorageServiceClient, timeout 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_, err := api.GetNodeStatus(ctx, &pb.GetNodeStatusRequest{Padding: make([]byte, probePaddingBytes)})
-	return err == nil
+	// A node that waits for its own removal is refused everything else, and must still be able to leave a relay.
+	return err == nil || connect.CodeOf(err) == connect.CodePermissionDenied
 }

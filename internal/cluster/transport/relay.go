@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"strconv"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -24,6 +25,15 @@ const (
 // GetRelayURL returns the base URL at which the storage node at relayAddress passes calls on to the member with memberID.
 func GetRelayURL(relayAddress string, memberID uint64) string {
 	return "https://" + relayAddress + "/relay/" + strconv.FormatUint(memberID, 10)
+}
+
+// GetProcedure returns the procedure that request calls, on this node or through its relay.
+func GetProcedure(request *http.Request) string {
+	if rest, isRelayCall := strings.CutPrefix(request.URL.Path, "/relay/"); isRelayCall {
+		_, procedure, _ := strings.Cut(rest, "/")
+		return "/" + procedure
+	}
+	return request.URL.Path
 }
 
 // NewRelay returns a handler that passes a call on to the member that it names, in the name of its sender.
