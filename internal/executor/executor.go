@@ -41,6 +41,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/workspaceapi"
 	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/cpuload"
 	"github.com/quillfern/snapws/internal/platform/durable"
 	"github.com/quillfern/snapws/internal/platform/pebblefs"
 )
@@ -236,7 +237,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if s.fetcher, err = fetch.Open(fetch.Config{
 		Devices: s.devices, Inherited: inherited, Sharing: fetch.Sharing(config.CacheSharing), TrackerClient: httpClient,
 		Directory: filepath.Join(s.dataDirectory, "cache"), SizeLimit: config.CacheSize, Identity: self,
-		AdvertiseAddress: peerAddress, PreferPeers: config.PreferPeers, UploadRateLimit: config.PeerUploadRate,
+		AdvertiseAddress: peerAddress, PreferPeers: config.PreferPeers, UploadRateLimit: config.PeerUploadRate, CoreLoad: cpuload.NewMonitor(),
 		DisableReadHints: config.DisableReadHints, PeerTimeout: config.PeerTimeout, ListCells: s.cells.ListClusters, FindStorage: s.findStorage,
 	}); err != nil {
 		return err

@@ -37,6 +37,8 @@ type Config struct {
 	SizeLimit int64
 	// Observer is optional.
 	Observer Observer
+	// IsContended reports whether other processes need the cores, which postpones optional work. It is optional.
+	IsContended func() bool
 }
 
 // Cache is a bounded set of workspaces, evicted whole in least recently used order.
@@ -107,6 +109,9 @@ func Open(config Config) (*Cache, error) {
 	}
 	if config.Observer == nil {
 		config.Observer = noObserver{}
+	}
+	if config.IsContended == nil {
+		config.IsContended = func() bool { return false }
 	}
 	c := &Cache{config: config, slots: make(map[id.Workspace]*slot), holders: make(map[id.Mount]holder), changed: make(chan struct{}, 1)}
 	c.pages.requested = make(chan struct{}, 1)

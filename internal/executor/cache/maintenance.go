@@ -53,7 +53,8 @@ const (
 func (c *Cache) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	group.Go(func() { c.pages.run(ctx, c.config.Directory, func() bool { return c.writerCount.Load() > 0 }) })
+	isBusy := func() bool { return c.writerCount.Load() > 0 || c.config.IsContended() }
+	group.Go(func() { c.pages.run(ctx, c.config.Directory, isBusy) })
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for wasIdle := false; ; {

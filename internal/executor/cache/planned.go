@@ -149,7 +149,7 @@ func (w *Workspace) planChunks(refs []chunk.Ref, minBytes int64, treeDigest mani
 		return nil, err
 	}
 	defer w.cache.reserved.Add(-byteCount)
-	w.cache.pages.request(byteCount)
+	w.cache.pages.renew(byteCount)
 	layouts := layOutPlan(unplanned, byteCount)
 	segments := make([]*Segment, len(layouts))
 	var group errgroup.Group

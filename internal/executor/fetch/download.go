@@ -236,6 +236,9 @@ func (d *download) countBytes(chunks []chunk.Content) {
 
 // deliver records its own error, which must not count against a source.
 func (d *download) deliver(chunks []chunk.Content) error {
+	if f := d.workspace.fetcher; f.scheduler.foregroundCount.Load() > 0 {
+		f.cache.FreeReservedPages(chunks)
+	}
 	err := d.writer.Put(chunks...)
 	if err == nil {
 		d.countBytes(chunks)

@@ -3,6 +3,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -22,6 +23,7 @@ import (
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/cpuload"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -65,6 +67,8 @@ type Config struct {
 	// Sharing is ShareNamespace by default. ShareAll saves more bytes, and lets a run time whether another tenant has a file;
 	// set it where all runs trust each other. See journal/cache-sharing.md.
 	Sharing Sharing
+	// CoreLoad pauses background work while other processes need the cores. By default they never do.
+	CoreLoad CoreLoad
 	// PeerTimeout is peer.Config.Timeout.
 	PeerTimeout time.Duration
 	// peerStallTimeout is peer.Config.StallTimeout. Tests shorten it alone, because a short PeerTimeout also requires a minimum throughput.
@@ -132,9 +136,10 @@ func Open(config Config) (*Fetcher, error) {
 		return nil, apierror.New(apierror.InvalidArgument, "cache sharing is %q, expected %s, %s or %s", config.Sharing, ShareNone, ShareNamespace, ShareAll)
 	}
 	f := &Fetcher{config: config, workspaces: make(map[id.Workspace]*workspace), recovering: make(map[id.Mount]bool)}
+	f.scheduler.load = cmp.Or[CoreLoad](config.CoreLoad, (*cpuload.Monitor)(nil))
 	f.rootIDs, _ = lru.New[id.Workspace, id.Workspace](maxKnownForks) // The size is positive.
 	f.localSources, _ = lru.New[id.Workspace, localSource](maxKnownSources)
-	cacheConfig := cache.Config{Directory: config.Directory, SizeLimit: config.SizeLimit}
+	cacheConfig := cache.Config{Directory: config.Directory, SizeLimit: config.SizeLimit, IsContended: f.scheduler.load.IsContended}
 	if config.Devices != nil {
 		cacheConfig.Observer = segmentObserver{config.Devices, f}
 	}

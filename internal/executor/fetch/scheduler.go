@@ -19,7 +19,7 @@ import (
 // next batch when one ends, so a faster source serves more. journal/fetch-scheduler.md has the measurements.
 //
 // A batch is urgent while a run waits for it: a complete mount, a scan, read-ahead, or such a run on a peer. The others are
-// background work, which has fewer requests in flight and pauses for urgent work and for misses of any workspace.
+// background work, which has fewer requests in flight. It pauses for urgent work, for misses of any workspace, and while other processes need the cores.
 //
 // Invariants:
 //   - A chunk has at most one claim, and only a miss requests a claimed chunk again.
@@ -37,7 +37,8 @@ const (
 	// lookaheadCount is how far from the front of the queue an idle source looks. It spans a few packs, and so every storage node.
 	lookaheadCount = 96
 
-	// Background work resumes quietPeriod after the last miss. Until then, a download starts one batch in each trickleInterval.
+	// Background work resumes quietPeriod after the last miss. While it is paused, a download starts one batch in each trickleInterval.
+	// While other processes need the cores, all downloads together do.
 	quietPeriod     = 15 * time.Millisecond
 	trickleInterval = 250 * time.Millisecond
 	pollInterval    = 5 * time.Millisecond
@@ -55,6 +56,15 @@ type scheduler struct {
 	// foregroundTime is when the last of them ended, in Unix nanoseconds.
 	foregroundTime  atomic.Int64
 	backgroundCount atomic.Int32
+	// backgroundTime is when the last background request started, in Unix nanoseconds.
+	backgroundTime atomic.Int64
+	load           CoreLoad
+}
+
+// CoreLoad describes the contention for the executor's cores. *cpuload.Monitor implements it.
+type CoreLoad interface {
+	IsContended() bool
+	ExceedsShare() bool
 }
 
 // beginForeground pauses background work until the result is called.
@@ -67,7 +77,21 @@ func (s *scheduler) beginForeground() (end func()) {
 }
 
 func (s *scheduler) isQuiet() bool {
-	return s.foregroundCount.Load() == 0 && time.Since(time.Unix(0, s.foregroundTime.Load())).Abs() > quietPeriod
+	return s.foregroundCount.Load() == 0 && time.Since(time.Unix(0, s.foregroundTime.Load())).Abs() > quietPeriod && !s.load.ExceedsShare()
+}
+
+// admitsTrickle reports whether a paused download without a request in flight may start one, so that it always finishes.
+func (s *scheduler) admitsTrickle(lastStartTime time.Time) bool {
+	return time.Since(lastStartTime) >= trickleInterval &&
+		(!s.load.ExceedsShare() || time.Since(time.Unix(0, s.backgroundTime.Load())).Abs() >= trickleInterval)
+}
+
+// getPollInterval returns how long paused background work waits before it checks again.
+func (s *scheduler) getPollInterval() time.Duration {
+	if s.load.ExceedsShare() {
+		return maxServeDelay
+	}
+	return pollInterval
 }
 
 func (s *scheduler) admitsBackground() bool {
@@ -77,7 +101,7 @@ func (s *scheduler) admitsBackground() bool {
 // waitForQuiet makes the background downloads of peers yield too, since serving them takes as much processor time.
 func (s *scheduler) waitForQuiet(ctx context.Context) {
 	for start := time.Now(); !s.isQuiet() && ctx.Err() == nil && time.Since(start) < maxServeDelay; {
-		time.Sleep(pollInterval)
+		time.Sleep(s.getPollInterval())
 	}
 }
 
@@ -179,7 +203,7 @@ func (d *download) runSchedule() error {
 		if err == nil {
 			d.maintainSources()
 			if isPaused := d.startRequests(); isPaused {
-				interval = pollInterval
+				interval = d.workspace.fetcher.scheduler.getPollInterval()
 			}
 		}
 		d.isEnded = err != nil || len(d.queue)+len(d.requests)+d.missCount == 0
@@ -211,7 +235,7 @@ func (d *download) startRequests() (isPaused bool) {
 			break
 		}
 		r := &request{batch: b, isUrgent: isUrgent || b.window > 0 || b.isHinted}
-		if !r.isUrgent && !d.workspace.fetcher.scheduler.admitsBackground() && (len(d.requests) > 0 || time.Since(d.startTime) < trickleInterval) {
+		if s := &d.workspace.fetcher.scheduler; !r.isUrgent && !s.admitsBackground() && (len(d.requests) > 0 || !s.admitsTrickle(d.startTime)) {
 			isPaused = true
 			break
 		}
@@ -282,6 +306,9 @@ func (d *download) startRequest(r *request) {
 	} else if !r.waitsForRelay {
 		s.backgroundCount.Add(1)
 		end = func() { s.backgroundCount.Add(-1) }
+	}
+	if !r.isUrgent {
+		s.backgroundTime.Store(time.Now().UnixNano())
 	}
 	ctx, cancel := context.WithCancel(d.ctx)
 	r.cancel, r.startTime, d.startTime, d.requests[r] = cancel, time.Now(), time.Now(), struct{}{}
