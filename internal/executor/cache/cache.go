@@ -193,6 +193,18 @@ func (c *Cache) Acquire(workspaceID id.Workspace) (*Workspace, error) {
 	return s.loaded, nil
 }
 
+// AcquireIfLoaded is Acquire, but returns nil instead of loading the workspace.
+func (c *Cache) AcquireIfLoaded(workspaceID id.Workspace) *Workspace {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s := c.slots[workspaceID]
+	if s == nil || s.loaded == nil {
+		return nil
+	}
+	s.referenceCount++
+	return s.loaded
+}
+
 // HasWorkspace reports whether anything of a workspace is cached.
 func (c *Cache) HasWorkspace(workspaceID id.Workspace) bool {
 	c.mutex.Lock()

@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"math"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +23,10 @@ const (
 	// maxKnownSources bounds the workspaces whose names the Fetcher remembers, and maxSourceCount those that one download searches.
 	maxKnownSources, maxSourceCount = 4096, 4
 	copyConcurrency                 = 2
+	// maxCandidateCount bounds the workspaces that one download probes for its sampleLength chunks.
+	maxCandidateCount, sampleLength = 256, 64
+	// A search takes as long as downloading minSearchedBytes, and loading a workspace as long as minLoadingBytes.
+	minSearchedBytes, minLoadingBytes = 128 << 10, 2 << 20
 )
 
 // Sharing says which workspaces a download may copy chunks from.
@@ -61,22 +67,75 @@ func (f *Fetcher) recordLocalSource(request Request) {
 	}
 }
 
-// listLocalSources returns the most recent workspaces of the download's scope, at most one for each other cache.Workspace.
-func (d *download) listLocalSources() (sources []localSource) {
+// sourceCandidate is a loaded localSource. Bit i of sampleMask is set if it has chunk i of the download's sample.
+type sourceCandidate struct {
+	localSource
+	sampleMask uint64
+}
+
+// listLocalSources returns the workspaces of the download's scope to search, at most one for each other cache.Workspace.
+// Those that are loaded are chosen by a sample of their chunks. The most recent of the others take the remaining positions.
+func (d *download) listLocalSources() []localSource {
 	f := d.workspace.fetcher
-	if d.scope == "" || d.totalBytes < cache.MinPlannedBytes/2 {
+	if d.scope == "" || d.totalBytes < minSearchedBytes {
 		return nil
 	}
+	var candidates []sourceCandidate
+	var unloaded []localSource
+	sample, isListed := d.sampleChunks(), map[id.Workspace]bool{d.workspace.ID(): true}
 	for _, source := range slices.Backward(f.localSources.Values()) {
-		if source.scope != d.scope || source.cacheID == d.workspace.ID() || !f.cache.HasWorkspace(source.cacheID) ||
-			slices.ContainsFunc(sources, func(other localSource) bool { return other.cacheID == source.cacheID }) {
+		if source.scope != d.scope || isListed[source.cacheID] {
 			continue
 		}
-		if sources = append(sources, source); len(sources) == maxSourceCount {
+		isListed[source.cacheID] = true
+		if cached := f.cache.AcquireIfLoaded(source.cacheID); cached != nil {
+			candidates = append(candidates, sourceCandidate{source, probeChunks(cached, sample)})
+			cached.ReleaseUnused()
+		} else if d.totalBytes >= minLoadingBytes && f.cache.HasWorkspace(source.cacheID) {
+			unloaded = append(unloaded, source)
+		}
+		if len(isListed) > maxCandidateCount {
 			break
 		}
 	}
+	sources, coveredMask := selectCoveringSources(candidates)
+	if coveredMask != math.MaxUint64 {
+		sources = append(sources, unloaded[:min(len(unloaded), maxSourceCount-len(sources))]...)
+	}
 	return sources
+}
+
+// sampleChunks returns the chunks at evenly spaced byte offsets of the download.
+func (d *download) sampleChunks() (sample [sampleLength]chunk.Hash) {
+	count, end := 0, int64(0)
+	for _, ref := range d.refs {
+		for end += int64(ref.Size); count < sampleLength && int64(2*count+1)*d.totalBytes < 2*sampleLength*end; count++ {
+			sample[count] = ref.Hash
+		}
+	}
+	return sample
+}
+
+func probeChunks(cached *cache.Workspace, sample [sampleLength]chunk.Hash) (mask uint64) {
+	for index, hash := range sample {
+		if cached.HasChunk(hash) {
+			mask |= 1 << index
+		}
+	}
+	return mask
+}
+
+// selectCoveringSources repeatedly takes the candidate that adds the most of the sample.
+func selectCoveringSources(candidates []sourceCandidate) (sources []localSource, coveredMask uint64) {
+	countAdded := func(c sourceCandidate) int { return bits.OnesCount64(c.sampleMask &^ coveredMask) }
+	for len(candidates) > 0 && len(sources) < maxSourceCount {
+		best := slices.MaxFunc(candidates, func(a, b sourceCandidate) int { return countAdded(a) - countAdded(b) })
+		if countAdded(best) == 0 {
+			break
+		}
+		sources, coveredMask = append(sources, best.localSource), coveredMask|best.sampleMask
+	}
+	return sources, coveredMask
 }
 
 // startLocalCopies returns once the chunks that local sources have are claimed. They are copied while the rest is downloaded.

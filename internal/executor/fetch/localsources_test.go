@@ -3,6 +3,7 @@ package fetch
 import (
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,6 +50,45 @@ func TestDownloadCopiesOnlyFromWorkspacesOfItsScope(t *testing.T) {
 			require.EqualValues(t, expectedBytes, storage.sentBytes.Load())
 		})
 	}
+}
+
+func TestDownloadCopiesFromTheWorkspacesThatHaveItsContent(t *testing.T) {
+	for _, fileSize := range []int{10_000, sharedFileSize} {
+		storage := newStorage()
+		f := openFetcher(t, storage, Config{})
+		mountAs := func(name string, request Request) {
+			request.Name, request.WorkspaceID = name, id.New[id.Workspace]()
+			require.NoError(t, mountOnce(t.Context(), f, storage, request))
+		}
+		const fileCount = 10
+		mountAs("acme/first-half", storage.commit(0, fileCount, fileSize))
+		firstHalf := storage.trees[storage.head]
+		storage.trees[storage.head] = storage.trees[0]
+		mountAs("acme/second-half", storage.commit(fileCount, fileCount, fileSize))
+		whole := storage.trees[storage.head].Apply(slices.Collect(firstHalf.All()))
+		for index := range maxSourceCount {
+			storage.trees[storage.head] = storage.trees[0]
+			mountAs(fmt.Sprint("acme/unrelated-", index), storage.commit(0, 1, fileSize))
+		}
+		storage.trees[storage.head] = whole
+		storage.sentBytes.Store(0)
+		mountAs("acme/whole", storage.commit(2*fileCount, 1, fileSize))
+		require.EqualValues(t, fileSize, storage.sentBytes.Load(), "files of %d bytes", fileSize)
+	}
+}
+
+func TestDownloadCopiesFromAWorkspaceThatIsNotLoaded(t *testing.T) {
+	storage, directory := newStorage(), t.TempDir()
+	first, second := newSiblings(storage, "acme/a", "acme/b")
+	previous, err := Open(Config{Directory: directory, FindStorage: storage.findStorage})
+	require.NoError(t, err)
+	require.NoError(t, mountOnce(t.Context(), previous, storage, first))
+	require.NoError(t, previous.Close())
+	f := openFetcher(t, storage, Config{Directory: directory})
+	f.recordLocalSource(first)
+	storage.sentBytes.Store(0)
+	require.NoError(t, mountOnce(t.Context(), f, storage, second))
+	require.EqualValues(t, sharedFileSize, storage.sentBytes.Load())
 }
 
 func TestDownloadCopiesNothingOfAForkInAnotherNamespace(t *testing.T) {
