@@ -291,6 +291,14 @@ func BenchmarkColdRun(b *testing.B) {
 			time.Sleep(2 * time.Second) // The loop devices switch.
 			f.measureStep(b, f.outbound, func() { f.verifyFiles(b, path, allFiles, readerCount) })
 		})
+		f.runScenario(b, mode+"/cached", func(b *testing.B) {
+			f.emptyExecutor(b)
+			f.mountWorkspace(b, "ws", mode)
+			f.runCLI(b, "prefetch", "ws")
+			time.Sleep(2 * time.Second)
+			f.samples["mount-s"] = nil
+			f.measureFullRead(b, "ws", mode, allFiles)
+		})
 		f.runScenario(b, mode+"/second", func(b *testing.B) {
 			f.emptyExecutor(b)
 			f.verifyFiles(b, f.mountWorkspace(b, "ws", mode), allFiles, readerCount)

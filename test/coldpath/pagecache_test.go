@@ -63,7 +63,7 @@ func TestScanFromDiskLeavesOnlyTheImagesPages(t *testing.T) {
 	testcluster.WaitUntil(t, "the segment's pages are dropped", func() bool { return countResidentBytes(t, paths[0]) < segmentBytes/2 })
 }
 
-func TestCompleteMountSharesTheImageOfAFinishedDownload(t *testing.T) {
+func TestMountAfterTheDownloadGetsAnImageWithoutWrappers(t *testing.T) {
 	requireDefaultOnDemand(t)
 	cluster, executor, source := startWithWorkspace(t)
 	cluster.Mount(executor, "ws", client.MountOptions{})
@@ -72,7 +72,7 @@ func TestCompleteMountSharesTheImageOfAFinishedDownload(t *testing.T) {
 		return err == nil && mounts[0].Complete
 	})
 	second := cluster.Mount(executor, "ws", client.MountOptions{Complete: true})
-	require.EqualValues(t, 1, executor.ReadMetric("snapws_overlay_image_entries_total"))
+	require.EqualValues(t, 2, executor.ReadMetric("snapws_overlay_image_entries_total"))
 	executor.Kill()
 	executor.KillDeviceServer()
 	require.NoError(t, tree.Compare(source, second.Path))

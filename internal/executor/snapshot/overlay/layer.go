@@ -70,10 +70,15 @@ func (l *layer) isUsableFor(base snapshot.Base, awaitsSwitch bool) bool {
 	needsOtherServer := !l.deviceServer.IsZero() && l.deviceServer != base.GetDeviceServer()
 	willSwitch := awaitsSwitch && len(l.switchingDevices) > 0
 	l.deviceMutex.Unlock()
-	if l.hasLostWrites() || needsOtherServer && !willSwitch || l.hasWrappers && l.usesDirectIO != base.ForbidsReadahead() {
+	if l.hasLostWrites() || needsOtherServer && !willSwitch || !l.suitsReadsOf(base) {
 		return false
 	}
 	return !slices.ContainsFunc(l.segments, func(segment string) bool { return !base.HasSegmentFile(segment) })
+}
+
+// suitsReadsOf reports whether l has the readahead that base allows. A complete base does not pay for reads through wrappers.
+func (l *layer) suitsReadsOf(base snapshot.Base) bool {
+	return !l.hasWrappers || !base.GetDeviceServer().IsZero() && l.usesDirectIO == base.ForbidsReadahead()
 }
 
 func (l *layer) hasLostWrites() bool {
