@@ -4,6 +4,7 @@ package coldpath
 
 import (
 	"crypto/rand"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,16 +15,21 @@ import (
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/internal/executor/device"
+	"github.com/quillfern/snapws/internal/executor/snapshot/overlay"
+	"github.com/quillfern/snapws/internal/executor/snapshot/pool"
+	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
 // segmentBytes is the size of a workspace that gets one segment, which is larger than a tail.
 const segmentBytes = 20 << 20
 
-// startWithWorkspace returns an executor that has nothing cached.
-func startWithWorkspace(t *testing.T) (_ *testcluster.Cluster, executor *testcluster.Node, source string) {
+// startWithWorkspace returns an executor that has nothing cached. configure precedes its start.
+func startWithWorkspace(t *testing.T, configure func(executor *testcluster.Node)) (_ *testcluster.Cluster, executor *testcluster.Node, source string) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, Backend: testcluster.Overlay})
+	cluster := testcluster.Init(t, testcluster.Config{StorageCount: 1, Backend: testcluster.Overlay})
+	configure(cluster.Executors[1])
+	cluster.StartAll()
 	source, content := cluster.NewDirectory(), make([]byte, segmentBytes)
 	_, _ = rand.Read(content) // It never fails.
 	require.NoError(t, os.WriteFile(filepath.Join(source, "file"), content, 0o644))
@@ -49,9 +55,19 @@ func requireDefaultOnDemand(t *testing.T) {
 	}
 }
 
+func requireWrappers(t *testing.T) {
+	requireDefaultOnDemand(t)
+	backend, err := overlay.Open(t.TempDir(), overlay.Options{Pool: pool.Options{IsSparse: true}})
+	require.NoError(t, err)
+	traits := backend.GetTraits()
+	if require.NoError(t, backend.Close()); traits.UsesLoopDevices {
+		t.Skip("this kernel cannot mount an image from a file")
+	}
+}
+
 func TestScanFromDiskLeavesOnlyTheImagesPages(t *testing.T) {
 	requireDefaultOnDemand(t)
-	cluster, executor, source := startWithWorkspace(t)
+	cluster, executor, source := startWithWorkspace(t, func(*testcluster.Node) {})
 	_, err := executor.Client.Prefetch(t.Context(), "ws")
 	require.NoError(t, err)
 	paths, _ := filepath.Glob(filepath.Join(executor.DataDirectory, "cache", "*", "*.segment")) // The pattern is valid.
@@ -63,17 +79,29 @@ func TestScanFromDiskLeavesOnlyTheImagesPages(t *testing.T) {
 	testcluster.WaitUntil(t, "the segment's pages are dropped", func() bool { return countResidentBytes(t, paths[0]) < segmentBytes/2 })
 }
 
-func TestMountAfterTheDownloadGetsAnImageWithoutWrappers(t *testing.T) {
-	requireDefaultOnDemand(t)
-	cluster, executor, source := startWithWorkspace(t)
-	cluster.Mount(executor, "ws", client.MountOptions{})
-	testcluster.WaitUntil(t, "the first mount is complete", func() bool {
-		mounts, err := executor.Client.ListMounts(t.Context())
-		return err == nil && mounts[0].Complete
-	})
-	second := cluster.Mount(executor, "ws", client.MountOptions{Complete: true})
-	require.EqualValues(t, 2, executor.ReadMetric("snapws_overlay_image_entries_total"))
-	executor.Kill()
-	executor.KillDeviceServer()
-	require.NoError(t, tree.Compare(source, second.Path))
+// A later mount shares the image of a finished download, with its pages, unless that still reads through wrappers.
+func TestMountAfterTheDownloadReadsNoWrapper(t *testing.T) {
+	requireWrappers(t)
+	t.Parallel()
+	for name, redirectsChunks := range map[string]int64{"redirected": 1, "rebuilt": 0} {
+		t.Run(name, func(t *testing.T) {
+			var download *testcluster.Failpoint
+			cluster, executor, source := startWithWorkspace(t, func(executor *testcluster.Node) {
+				executor.SetOverrides(map[string]int64{"overlay.redirects-chunks": redirectsChunks})
+				download = executor.BlockAt("fetch.before-completion")
+			})
+			first := cluster.Mount(executor, "ws", client.MountOptions{})
+			download.Disable()
+			testcluster.WaitUntil(t, "the first mount is complete, and its chunks are redirected", func() bool {
+				mounts, err := executor.Client.ListMounts(t.Context())
+				return err == nil && mounts[0].Complete &&
+					executor.ReadMetric("snapws_overlay_redirected_chunks_total") == float64(redirectsChunks*segmentBytes/chunk.MaxSize)
+			})
+			second := cluster.Mount(executor, "ws", client.MountOptions{Complete: true})
+			require.EqualValues(t, 2-redirectsChunks, executor.ReadMetric("snapws_overlay_image_entries_total"))
+			executor.Kill()
+			executor.KillDeviceServer()
+			require.NoError(t, errors.Join(tree.Compare(source, second.Path), tree.Compare(source, first.Path)))
+		})
+	}
 }

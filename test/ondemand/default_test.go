@@ -41,7 +41,9 @@ func TestDefaultMountNeedsNoOtherProcessAfterItsDownload(t *testing.T) {
 			return nil
 		})
 	}
-	withWrappers := func(executor *testcluster.Node) { executor.SetOverrides(map[string]int64{"overlay.switches-files": 1}) }
+	withWrappers := func(executor *testcluster.Node) { // Every read uses them.
+		executor.SetOverrides(map[string]int64{"overlay.switches-files": 1, "overlay.redirects-chunks": 0})
+	}
 	forEachAttachmentWithConfig(t, []injection{blockDownloads, withWrappers}, newSmallConfig(), smallSpec, func(f *fixture) {
 		f.createRepository("git") // Its index is a generated file, which nothing reads before the server's end.
 		lazy := f.Mount(f.executor, "git", client.MountOptions{Lazy: true})

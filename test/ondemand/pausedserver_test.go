@@ -56,6 +56,7 @@ func TestLoopDeviceSwitchResumesAStoppedServer(t *testing.T) {
 	config.Backend = testcluster.Overlay
 	cluster := testcluster.Init(t, config)
 	f := &fixture{T: t, Cluster: cluster, executor: cluster.Executors[1], spec: smallSpec, source: cluster.NewPath()}
+	f.executor.SetOverrides(map[string]int64{"overlay.redirects-chunks": 0}) // Otherwise no read of the complete segments would reach the device.
 	download, switches := f.executor.BlockAt("fetch.before-completion"), f.executor.BlockAt("device.before-switch")
 	cluster.StartAll()
 	require.NoError(t, tree.Generate(f.source, f.spec))

@@ -24,9 +24,9 @@ import (
 
 // A planned segment gets the positions of all its chunks before it has their content, so an image can point into it at once.
 //
-// While it is incomplete, its file has holes and no name, and the index file does not list it. So the kernel never reads it
-// directly, and nothing on disk outlasts the processes that know what is present. Only the device server can hand it to the
-// next executor. With its last chunk it is published, and is from then on a segment like any other.
+// While it is incomplete, its file has holes and no name, and the index file does not list it. So the kernel reads only those chunks
+// directly that a FillWatcher was told of, and nothing on disk outlasts the processes that know what is present. Only the device server
+// can hand it to the next executor. With its last chunk it is published, and is from then on a segment like any other.
 // A plan names chunks and no pack, because storage may move a chunk at any time.
 const (
 	// The kernel serializes buffered writes to one file, so consecutive stripes of a large plan go to different segments.
@@ -57,6 +57,8 @@ type plan struct {
 	isPresent []bool
 	// isClosed is guarded by writeMutex.
 	isClosed bool
+	// fillWatchers is guarded by writeMutex.
+	fillWatchers []FillWatcher
 }
 
 // IsIncomplete reports whether the segment lacks a planned chunk.
@@ -261,6 +263,7 @@ func (s *Segment) fillRun(run []placedChunk) error {
 		s.stamp = s.takeStamp() // Before the observer knows: after a crash, checkLostSegment expects this time.
 	}
 	s.mutex.Unlock()
+	s.plan.fillWatchers = slices.DeleteFunc(s.plan.fillWatchers, func(watcher FillWatcher) bool { return !watcher(offset, length) || isLast })
 	w.cache.config.Observer.ReportFill(s.id, offset, length)
 	if isLast {
 		// A reader that finds the segment complete opens it by its name.
@@ -334,18 +337,42 @@ func (s *Segment) Share(add func(file *os.File, size int64, encodedPlan []byte) 
 
 func (s *Segment) reportPresent() {
 	observer := s.plan.workspace.cache.config.Observer
+	for offset, length := range s.allPresentRanges {
+		observer.ReportFill(s.id, offset, length)
+	}
+	if !s.IsIncomplete() {
+		observer.ReleaseSegment(s.id)
+	}
+}
+
+// allPresentRanges yields the offset and length of each run of written chunks. It requires writeMutex.
+func (s *Segment) allPresentRanges(yield func(offset, length int64) bool) {
 	for start := 0; start < len(s.extents); start++ {
 		end := start
 		for end < len(s.extents) && s.plan.isPresent[end] {
 			end++
 		}
-		if end > start {
-			observer.ReportFill(s.id, s.extents[start].getOffset(), sumAlignedSizes(s.extents[start:end]))
+		if end > start && !yield(s.extents[start].getOffset(), sumAlignedSizes(s.extents[start:end])) {
+			return
 		}
 		start = end
 	}
-	if !s.IsIncomplete() {
-		observer.ReleaseSegment(s.id)
+}
+
+// A FillWatcher is told of a range of whole chunks that the segment's file has. It must not call the cache, and returns false to end the watch.
+type FillWatcher = func(offset, length int64) bool
+
+// WatchFills reports each present range of a planned segment to watcher, and then each write, before the Observer learns of it.
+func (s *Segment) WatchFills(watcher FillWatcher) {
+	s.plan.writeMutex.Lock()
+	defer s.plan.writeMutex.Unlock()
+	for offset, length := range s.allPresentRanges {
+		if !watcher(offset, length) {
+			return
+		}
+	}
+	if s.IsIncomplete() {
+		s.plan.fillWatchers = append(s.plan.fillWatchers, watcher)
 	}
 }
 

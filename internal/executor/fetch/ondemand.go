@@ -12,6 +12,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/cache"
 	"github.com/quillfern/snapws/internal/executor/device"
 	"github.com/quillfern/snapws/internal/executor/peer"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/platform/failpoint"
@@ -144,6 +145,14 @@ func (v *View) OpenSegment(path string) (_ *os.File, isVirtual bool, _ error) {
 	v.workspace.fetcher.segmentOwners.Store(segment.ID(), v.WorkspaceID())
 	file, err := v.session.OpenFile(segment.ID(), segment)
 	return file, true, err
+}
+
+// FindIncompleteSegment returns the attached segment at path, or nil unless that lacks a chunk.
+func (v *View) FindIncompleteSegment(path string) snapshot.IncompleteSegment {
+	if segment := v.FindSegment(path); segment != nil && segment.IsIncomplete() {
+		return segment
+	}
+	return nil
 }
 
 // HandOverMount is device.Client.CloseMount for a mount of the view.

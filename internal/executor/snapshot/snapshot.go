@@ -31,6 +31,13 @@ type Segments interface {
 	ForbidsReadahead() bool
 }
 
+// An IncompleteSegment is the sparse file behind a virtual one.
+type IncompleteSegment interface {
+	OpenFile() (*os.File, error)
+	// WatchFills calls report with each range of whole chunks that the file has, now or later, until that returns false.
+	WatchFills(report func(offset, length int64) bool)
+}
+
 // Base is a generation whose chunks have positions in the cache. Its methods are safe for concurrent use.
 type Base interface {
 	Segments

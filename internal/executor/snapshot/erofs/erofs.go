@@ -3,7 +3,7 @@
 //
 // The go-erofs writer cannot spread one file over several devices, which every
 // partly changed file needs; see journal/lower-layer.md. The format is that of
-// fs/erofs/erofs_fs.h in Linux, using no feature newer than 5.16.
+// fs/erofs/erofs_fs.h in Linux, using no feature newer than 5.16 but for the metabox of redirect.go.
 package erofs
 
 import (
@@ -37,8 +37,8 @@ const (
 	featureChunkedFile = 0x4
 	featureDeviceTable = 0x8
 	deviceSlotSize     = 128
-	// deviceTableSlot is the position of the device table, right after the superblock, in slots.
-	deviceTableSlot = superblockOffset/deviceSlotSize + 1
+	// deviceTableSlot is the position of the device table, after the superblock and its extension, in slots.
+	deviceTableSlot = superblockOffset/deviceSlotSize + 2
 
 	// nidUnit is the alignment of inodes. An inode's number is its offset in this unit.
 	nidUnit        = 32
@@ -83,6 +83,8 @@ type Image struct {
 	Devices []string
 	// EntryCount is the number of inodes besides the root.
 	EntryCount int
+	// Redirects is nil unless Layout.EnableRedirects has selected a device.
+	Redirects *Redirects
 }
 
 // An extent is the part of Image.body from offset to the next extent. It belongs at address, which is relative to Image.bodyOffset.
@@ -138,7 +140,11 @@ type Layout struct {
 	blockAddressOffsets []int
 	files               []chunkedFile
 	directories         []Inode
-	inodeCount          uint64
+	// direntExtents are the directories' data in the body.
+	direntExtents [][2]int
+	inodeCount    uint64
+	// isIncomplete is the argument of EnableRedirects, or nil.
+	isIncomplete func(segmentPath string) bool
 	// deviceMutex guards image.Devices during Build.
 	deviceMutex sync.Mutex
 }
@@ -161,8 +167,7 @@ func NewLayout(children map[string][]manifest.Entry, isCompact bool) *Layout {
 	for _, entries := range children {
 		l.image.EntryCount += len(entries)
 	}
-	holeSlots := (maxImageBytes-maxDataBytes-int64(l.image.EntryCount)*l.spacing)/inodeSpacing - 1
-	l.bodyBlock = uint32(1+mathrand.Int64N(max(holeSlots, 1))) * (inodeSpacing / BlockSize)
+	l.bodyBlock = chooseBodyBlock(int64(l.image.EntryCount) * l.spacing)
 	l.files, l.image.extents = make([]chunkedFile, 0, l.image.EntryCount), make([]extent, 1, len(children)+l.image.EntryCount+4)
 	l.image.body = make([]byte, rootNid*nidUnit, 2*BlockSize+160*(len(children)+l.image.EntryCount))
 	root := manifest.Entry{Kind: manifest.Directory, Mode: 0o700}
@@ -175,6 +180,18 @@ func NewLayout(children map[string][]manifest.Entry, isCompact bool) *Layout {
 	l.extendBody(int(-l.getEndAddress() & (BlockSize - 1)))
 	l.children = nil
 	return l
+}
+
+// chooseBodyBlock returns a random Layout.bodyBlock for inodes that span inodeBytes. The image fits a metabox unless they take half of one.
+func chooseBodyBlock(inodeBytes int64) uint32 {
+	const slotBlocks = inodeSpacing / BlockSize
+	imageBytes := int64(maxMetaboxBytes)
+	if inodeBytes > maxMetaboxBytes/2 {
+		imageBytes = maxImageBytes
+	}
+	slotCount := (imageBytes-maxDataBytes-inodeBytes)/inodeSpacing - 2
+	// Within the first half of a slot, all inode numbers round in the same direction as float64.
+	return uint32(1+mathrand.Int64N(max(slotCount, 1)))*slotBlocks + mathrand.Uint32N(slotBlocks/2)
 }
 
 // IsCompact reports the argument of NewLayout.
@@ -191,6 +208,7 @@ func (l *Layout) Build(locate Locator, workerCount int) (Image, error) {
 	if err := cmp.Or(l.writeChunkIndexes(l.files[:min(length, len(l.files))], locate), workers.Wait()); err != nil {
 		return Image{}, err
 	}
+	l.prepareRedirects()
 	l.writeHeader()
 	return l.image, nil
 }
@@ -259,6 +277,9 @@ func (l *Layout) writeHeader() {
 	littleEndian.PutUint32(superblock[80:], features)
 	littleEndian.PutUint16(superblock[86:], uint16(len(l.image.Devices)))
 	littleEndian.PutUint16(superblock[88:], deviceTableSlot)
+	if l.image.Redirects != nil {
+		l.writeMetabox(rootBlock)
+	}
 }
 
 func roundUp(value, unit int) int { return (value + unit - 1) / unit * unit }
@@ -300,17 +321,21 @@ func (l *Layout) addInode(fields inode, inlineSize int) (offset int, nid uint64)
 	}
 	offset = l.extendBody(inodeSize + inlineSize)
 	l.inodeCount++
-	data, modified := l.image.body[offset:], unix.NsecToTimespec(fields.modifiedNanos)
+	fields.encode(l.image.body[offset:], uint32(l.inodeCount))
+	return offset, nid
+}
+
+func (fields inode) encode(data []byte, serialNumber uint32) {
+	modified := unix.NsecToTimespec(fields.modifiedNanos)
 	seconds, nanos := modified.Unix()
 	littleEndian.PutUint16(data[0:], formatExtended|fields.layout)
 	littleEndian.PutUint16(data[4:], uint16(fields.mode))
 	littleEndian.PutUint64(data[8:], uint64(fields.size))
 	littleEndian.PutUint32(data[16:], fields.union)
-	littleEndian.PutUint32(data[20:], uint32(l.inodeCount))
+	littleEndian.PutUint32(data[20:], serialNumber)
 	littleEndian.PutUint64(data[32:], uint64(seconds))
 	littleEndian.PutUint32(data[40:], uint32(nanos))
 	littleEndian.PutUint32(data[44:], max(fields.linkCount, 1))
-	return offset, nid
 }
 
 // addInodeWithData appends an inode and room for its data, and returns the inode's number and the data's offset.
@@ -355,6 +380,7 @@ func (l *Layout) addDirectory(directory manifest.Entry, dirents []dirent, entrie
 		}
 	}
 	encodeDirents(dirents, l.image.body[dataOffset:])
+	l.direntExtents = append(l.direntExtents, [2]int{dataOffset, dataOffset + int(fields.size)})
 	return nid
 }
 

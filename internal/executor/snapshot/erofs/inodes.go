@@ -6,11 +6,15 @@ type Inode struct {
 	Number uint32
 }
 
-// ListInodes returns the files and symbolic links of the image.
+// ListInodes returns the files and symbolic links of the image, after Build.
 func (l *Layout) ListInodes() []Inode {
 	inodes := make([]Inode, len(l.files))
+	var numberFlag uint32
+	if l.image.Redirects != nil {
+		numberFlag = metaboxNumberFlag
+	}
 	for index, file := range l.files {
-		inodes[index] = Inode{file.path, uint32(file.nid)}
+		inodes[index] = Inode{file.path, uint32(file.nid) | numberFlag}
 	}
 	return inodes
 }

@@ -82,6 +82,8 @@ type background struct {
 	merges errgroup.Group
 	// writebacks has one goroutine for each imageWatch.
 	writebacks sync.WaitGroup
+	// redirects has one goroutine for each redirector.
+	redirects sync.WaitGroup
 }
 
 func (b *background) closeMount(descriptor int) {
@@ -164,6 +166,12 @@ func Open(directory string, options Options) (*Backend, error) {
 	switchErr := checkLoopSwitch(directory)
 	if b.layers.switchesVirtualFiles = switchErr == nil && failpoint.Override("overlay.switches-files", 1) == 1; switchErr != nil {
 		slog.Info("loop devices cannot switch their files", "cause", switchErr)
+	}
+	if b.layers.switchesVirtualFiles && !b.layers.usesLoopDevices {
+		redirectErr := b.layers.checkRedirect()
+		if b.layers.redirectsChunks = redirectErr == nil && failpoint.Override("overlay.redirects-chunks", 1) == 1; redirectErr != nil {
+			slog.Info("mounts that begin incomplete read all content through loop devices", "cause", redirectErr)
+		}
 	}
 	replacedPins, err := b.removeEndedMounts()
 	if err == nil {
@@ -392,6 +400,7 @@ func (b *Backend) Close() error {
 	err := b.background.merges.Wait()
 	b.layers.evict(time.Now().Add(2 * idleTimeout))
 	b.background.writebacks.Wait()
+	b.background.redirects.Wait()
 	b.flushers.Close()
 	b.namespaces.Purge()
 	for _, mount := range b.padding.mounts {

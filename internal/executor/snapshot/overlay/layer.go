@@ -43,8 +43,10 @@ type layer struct {
 	deviceServer id.Segment
 	// switchingDevices names the loop devices over their virtual files.
 	switchingDevices []string
-	pages            pageDropper
-	mount            int
+	// redirector is nil unless chunks leave the wrappers as they arrive.
+	redirector *redirector
+	pages      pageDropper
+	mount      int
 	// imageFiles starts with the image. The others are the wrappers' image and the converted indexes.
 	imageFiles []*imageFile
 	// loopDevice is the image's device if loop devices are in use.
@@ -78,7 +80,10 @@ func (l *layer) isUsableFor(base snapshot.Base, awaitsSwitch bool) bool {
 
 // suitsReadsOf reports whether l has the readahead that base allows. A complete base does not pay for reads through wrappers.
 func (l *layer) suitsReadsOf(base snapshot.Base) bool {
-	return !l.hasWrappers || !base.GetDeviceServer().IsZero() && l.usesDirectIO == base.ForbidsReadahead()
+	if l.hasWrappers && base.GetDeviceServer().IsZero() {
+		return l.redirector != nil
+	}
+	return !l.hasWrappers || l.usesDirectIO == base.ForbidsReadahead()
 }
 
 func (l *layer) hasLostWrites() bool {
@@ -99,7 +104,9 @@ type layerFactory struct {
 	usesLoopDevices bool
 	// switchesVirtualFiles is that of snapshot.Traits. Each virtual file then gets a loop device, and without usesLoopDevices a wrapper.
 	switchesVirtualFiles bool
-	background           *background
+	// redirectsChunks is set if the kernel has passed checkRedirect.
+	redirectsChunks bool
+	background      *background
 }
 
 // createLayer returns a layer with one reference. layout turns the layers below into the tree that has digest.
@@ -108,6 +115,7 @@ func (f *layerFactory) createLayer(layout *erofs.Layout, digest manifest.Digest,
 	if f.usesLoopDevices {
 		locate, workerCount = separateAdjacentChunks(locate), 1
 	}
+	incompleteSegments := f.enableRedirects(layout, source)
 	image, err := layout.Build(locate, workerCount)
 	if err != nil {
 		return nil, err
@@ -117,6 +125,9 @@ func (f *layerFactory) createLayer(layout *erofs.Layout, digest manifest.Digest,
 		return nil, err
 	}
 	l := &layer{digest: digest, entryCount: image.EntryCount, isCompact: layout.IsCompact(), table: newInodeTable(layout), imageFiles: []*imageFile{file}}
+	if image.Redirects != nil {
+		l.redirector = newRedirector(file.file, image.Redirects, incompleteSegments)
+	}
 	if err := f.mountImage(l, image.Devices, source); err != nil {
 		l.pages.close()
 		l.releaseImageFiles()
@@ -124,6 +135,9 @@ func (f *layerFactory) createLayer(layout *erofs.Layout, digest manifest.Digest,
 	}
 	l.referenceCount.Store(1)
 	l.pages.start()
+	if l.redirector != nil {
+		l.redirector.start(l.mount, &f.background.redirects)
+	}
 	return l, nil
 }
 
@@ -139,7 +153,8 @@ func (f *layerFactory) mountImage(l *layer, deviceNames []string, source snapsho
 		}
 		opened, l.loopDevice = append(opened, files[0]), files[0].Name()
 	}
-	for _, deviceName := range deviceNames {
+	directCount := len(l.redirector.listSegments())
+	for _, deviceName := range deviceNames[:len(deviceNames)-directCount] {
 		segment, offset := parseDevice(deviceName)
 		file, isVirtual, err := source.OpenSegment(segment)
 		if err != nil {
@@ -160,6 +175,13 @@ func (f *layerFactory) mountImage(l *layer, deviceNames []string, source snapsho
 			}
 		}
 		files, l.segments = append(files, file), append(l.segments, segment)
+	}
+	for _, segment := range l.redirector.listSegments() {
+		file, err := segment.OpenFile()
+		if err != nil {
+			return err
+		}
+		files, opened = append(files, file), append(opened, file)
 	}
 	options, key := []string{"ro"}, "source="
 	if l.hasWrappers = len(virtualDevices) > 0 && !f.usesLoopDevices; l.hasWrappers {
@@ -204,6 +226,7 @@ func (f *layerFactory) release(layers ...*layer) {
 	for _, l := range layers {
 		if l.referenceCount.Add(-1) == 0 {
 			l.pages.close()
+			l.redirector.close()
 			l.releaseImageFiles()
 			f.background.closeMount(l.mount)
 		}

@@ -95,7 +95,7 @@ func (d *pageDropper) close() {
 // dropReadRegions makes one pass, and reports whether it found regions for the next. A failure only keeps pages.
 func (w *watchedFile) dropReadRegions() bool {
 	for _, offset := range w.readOffsets {
-		_ = unix.Fadvise(int(w.file.Fd()), offset, regionBytes, unix.FADV_DONTNEED)
+		evictPages(w.file, offset, regionBytes)
 		w.residentBytes = -1 // Reads may have added as much as this drops.
 	}
 	previousBytes := w.residentBytes

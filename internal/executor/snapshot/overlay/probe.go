@@ -16,6 +16,7 @@ import (
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/mountapi"
 )
 
 // probeSegment is the path of a file that has every chunk at its start.
@@ -95,6 +96,62 @@ var checkShortRead = func(path string) error {
 	default:
 		return err
 	}
+}
+
+// checkRedirect fails unless a mounted image follows the redirect of a chunk index that the kernel has cached, and numbers its inodes as expected.
+// The kernel does not promise the first. The two devices of this image differ, so a read shows which one it used.
+func (f *layerFactory) checkRedirect() error {
+	layout := erofs.NewLayout(snapshot.Layer{"": {{Path: "file", Kind: manifest.File, Mode: 0o600, Size: 1, Chunks: make([]chunk.Hash, 1)}}}, false)
+	layout.EnableRedirects(func(string) bool { return true })
+	image, err := layout.Build(probeSegment("").LocateChunkFile, 1)
+	if err != nil {
+		return err
+	}
+	imageFile, err := f.writeImage(image)
+	if err != nil {
+		return err
+	}
+	defer imageFile.release()
+	options := []string{"ro", "source=" + snapshot.GetDescriptorPath(int(imageFile.file.Fd()))}
+	for deviceID := range byte(2) {
+		device, err := f.createImageFile(func(file *os.File) error {
+			_, err := file.Write(bytes.Repeat([]byte{deviceID + 1}, erofs.BlockSize))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		defer device.release()
+		options = append(options, "device="+snapshot.GetDescriptorPath(int(device.file.Fd())))
+	}
+	mount, err := mountapi.CreateMount("erofs", options, mountapi.SafeAttributes)
+	if err != nil {
+		return err
+	}
+	defer f.background.closeMount(mount)
+	if actual, expected := getInodeNumber(mount, "file"), layout.ListInodes()[0].Number; actual != uint64(expected) {
+		return fmt.Errorf("an inode of the metabox has number %d, expected %d", actual, expected)
+	}
+	if _, err := image.Redirects.ListTables()[0].Redirect(imageFile.file, 0, erofs.BlockSize); err != nil {
+		return err
+	}
+	metabox, err := openMetabox(mount)
+	if err != nil {
+		return err
+	}
+	defer metabox.Close()
+	const maxEvictionCount = 100 // An eviction skips a page that the kernel is moving.
+	for count, residentBytes := 0, int64(1); residentBytes > 0 && count < maxEvictionCount; count++ {
+		evictPages(metabox, 0, 0)
+		if residentBytes, err = countResidentBytes(metabox, 0, 0); err != nil {
+			return os.NewSyscallError("cachestat", err)
+		}
+	}
+	content, err := os.ReadFile(snapshot.GetDescriptorPath(mount) + "/file")
+	if err == nil && !bytes.Equal(content, []byte{2}) {
+		err = fmt.Errorf("a redirected chunk has the content %v, expected that of device 2", content)
+	}
+	return err
 }
 
 // GetTraits implements snapshot.Backend.
