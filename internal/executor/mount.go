@@ -176,7 +176,11 @@ func (s *service) addViewOptions(request fetch.Request, i *instance, isOnDemand 
 func (s *service) mountSnapshot(ctx context.Context, i *instance, spec snapshot.Spec) (err error) {
 	if !i.view.IsComplete() {
 		var preparation sync.WaitGroup
-		preparation.Go(func() { s.backend.Prepare(i.view) })
+		endForeground := i.view.BeginForeground()
+		preparation.Go(func() {
+			defer endForeground()
+			s.backend.Prepare(i.view)
+		})
 		err := i.view.CheckReachable(ctx)
 		if preparation.Wait(); err != nil {
 			return err

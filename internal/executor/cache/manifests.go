@@ -14,7 +14,7 @@ import (
 
 const (
 	// typicalEntryBytes sizes the buffer of a whole manifest in advance.
-	typicalEntryBytes = 56
+	typicalEntryBytes = 72
 	// minPruneWeight is how many changes a workspace accumulates before its old trees are dropped.
 	minPruneWeight = 2048
 )
@@ -30,7 +30,7 @@ type treeChange struct {
 
 // encode appends the step's records to data, and returns the number of changed entries.
 func (c treeChange) encode(data []byte) (_ []byte, changeCount int) {
-	var packer manifest.Packer
+	packer := manifest.Packer{SkipsCompression: true} // A mount waits for it.
 	appendPage := func(digest []byte) {
 		data = appendRecord(data, &pb.CacheManifestRecord{
 			Generation: uint64(c.key.Generation), ForkId: c.key.encodeForkID(),
@@ -38,8 +38,8 @@ func (c treeChange) encode(data []byte) (_ []byte, changeCount int) {
 		})
 	}
 	data = slices.Grow(data, max(0, c.tree.Len()-c.parent.Len())*typicalEntryBytes)
-	for _, entry := range manifest.Diff(c.parent, c.tree) {
-		if changeCount++; packer.Add(entry) {
+	for entry := range manifest.AllChanges(c.parent, c.tree) {
+		if changeCount++; packer.Add(*entry) {
 			appendPage(nil)
 		}
 	}

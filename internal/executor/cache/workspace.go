@@ -219,7 +219,7 @@ func (w *Workspace) listChunks(known *manifest.Tree, tree manifest.Tree, isSelec
 	if from.Len() == 0 { // Most chunks are a whole file, or have the maximum size.
 		refs = make([]chunk.Ref, 0, tree.Len()+int(tree.TotalBytes()/chunk.MaxSize))
 	}
-	for _, entry := range manifest.Diff(from, tree) {
+	for entry := range manifest.AllChanges(from, tree) {
 		for position := range entry.Chunks {
 			refs = append(refs, entry.GetChunk(position))
 		}
@@ -246,7 +246,7 @@ func (w *Workspace) appendSelected(selected, refs []chunk.Ref, isSelected func(i
 // findChunks iterates over the selected chunks of the entries in which tree differs from known. The caller holds the mutex.
 func (w *Workspace) findChunks(known, tree manifest.Tree, isSelected func(indexEntry) bool) iter.Seq[chunk.Ref] {
 	return func(yield func(chunk.Ref) bool) {
-		for _, entry := range manifest.Diff(known, tree) {
+		for entry := range manifest.AllChanges(known, tree) {
 			for position, hash := range entry.Chunks { // AllChunks would allocate for each entry here.
 				if isSelected(w.index.getEntry(hash)) && !yield(entry.GetChunk(position)) {
 					return

@@ -208,6 +208,9 @@ func newLostChunksError(view *View) error {
 // AwaitedBytes returns the size of what the cache lacked when the view was opened. It is 0 if the cache was warm.
 func (v *View) AwaitedBytes() int64 { return v.awaitedBytes.Load() }
 
+// BeginForeground pauses the executor's background downloads until the result is called.
+func (v *View) BeginForeground() (end func()) { return v.workspace.fetcher.scheduler.beginForeground() }
+
 // IsComplete reports whether every chunk is local.
 func (v *View) IsComplete() bool { return v.isComplete.Load() }
 

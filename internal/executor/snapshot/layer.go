@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
@@ -9,13 +10,14 @@ import (
 // Layer is what must be written over one tree to obtain another: for each
 // directory that contains a change at any depth, its affected children in name
 // order. An Absent entry removes a path with all of its descendants. The root is "".
-type Layer map[string][]manifest.Entry
+// The entries belong to the tree, and must not be modified.
+type Layer map[string][]*manifest.Entry
 
 // NewLayer returns the layer that turns from into to, and its number of entries.
 func NewLayer(from, to manifest.Tree) (layer Layer, entryCount int) {
 	b := layerBuilder{layer: Layer{}, to: to, open: []openDirectory{{}}}
-	for _, after := range manifest.Diff(from, to) {
-		b.addEntry(after)
+	for entry := range manifest.AllChanges(from, to) {
+		b.addEntry(entry)
 	}
 	for len(b.open) > 0 {
 		b.closeDirectory()
@@ -31,7 +33,7 @@ type layerBuilder struct {
 	entryCount int
 	// open has the ancestors of the last entry, from the root down.
 	open     []openDirectory
-	children []manifest.Entry
+	children []*manifest.Entry
 }
 
 // openDirectory is a directory whose children start at firstChild on the stack.
@@ -41,14 +43,14 @@ type openDirectory struct {
 }
 
 // addEntry reports false if an ancestor's entry already removes the path.
-func (b *layerBuilder) addEntry(entry manifest.Entry) bool {
+func (b *layerBuilder) addEntry(entry *manifest.Entry) bool {
 	parent, _ := manifest.SplitPath(entry.Path)
 	for !manifest.IsWithin(parent, b.open[len(b.open)-1].path) {
 		b.closeDirectory()
 	}
 	if b.open[len(b.open)-1].path != parent {
 		if _, isAdded := b.layer[parent]; !isAdded {
-			if directory := b.to.Get(parent); directory.Kind != manifest.Directory || !b.addEntry(directory) {
+			if directory := b.to.Get(parent); directory.Kind != manifest.Directory || !b.addEntry(&directory) {
 				return false
 			}
 		}
@@ -61,11 +63,13 @@ func (b *layerBuilder) addEntry(entry manifest.Entry) bool {
 	return true
 }
 
+func compareChildren(a, b *manifest.Entry) int { return strings.Compare(a.Path, b.Path) }
+
 func (b *layerBuilder) closeDirectory() {
 	directory := b.open[len(b.open)-1]
-	children := append([]manifest.Entry(nil), b.children[directory.firstChild:]...)
-	if !slices.IsSortedFunc(children, comparePaths) { // "a.txt" precedes "a/b", which brings in the unchanged "a".
-		slices.SortFunc(children, comparePaths)
+	children := append([]*manifest.Entry(nil), b.children[directory.firstChild:]...)
+	if !slices.IsSortedFunc(children, compareChildren) { // "a.txt" precedes "a/b", which brings in the unchanged "a".
+		slices.SortFunc(children, compareChildren)
 	}
 	b.layer[directory.path], b.open, b.children = children, b.open[:len(b.open)-1], b.children[:directory.firstChild]
 }

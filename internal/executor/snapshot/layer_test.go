@@ -45,8 +45,8 @@ func TestLayerHasEachVisibleChangeAndItsAncestors(t *testing.T) {
 		expected := Layer{"": nil}
 		for path := range paths {
 			parent, _ := manifest.SplitPath(path)
-			expected[parent] = append(expected[parent], to.Get(path))
-			if slices.SortFunc(expected[parent], comparePaths); to.Get(path).Kind == manifest.Directory {
+			expected[parent] = append(expected[parent], new(to.Get(path)))
+			if slices.SortFunc(expected[parent], compareChildren); to.Get(path).Kind == manifest.Directory {
 				expected[path] = slices.Clip(expected[path]) // An empty directory has a key too.
 			}
 		}

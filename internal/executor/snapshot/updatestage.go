@@ -127,8 +127,8 @@ func (s *stager) addDirectory(directory manifest.Entry) {
 		s.addedBytes += blockSize
 	}
 	isChanged, hasOtherNames := directory.Path != "" && !before.Equal(directory), false
-	for _, entry := range s.layer[directory.Path] {
-		replaced := s.From.Get(entry.Path)
+	for _, child := range s.layer[directory.Path] {
+		entry, replaced := *child, s.From.Get(child.Path)
 		switch {
 		case replaced.Kind == manifest.Directory && entry.Kind == manifest.Directory:
 			s.addDirectory(entry)

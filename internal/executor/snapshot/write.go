@@ -107,7 +107,7 @@ func (w *writer) writeChildren(directory int, path string) error {
 	}
 	return w.forEachChild(path, deepWrites, len(entries), workerLimit, func(index int) error {
 		_, name := manifest.SplitPath(entries[index].Path)
-		err := w.writeEntry(directory, name, entries[index])
+		err := w.writeEntry(directory, name, *entries[index])
 		if errno, ok := err.(unix.Errno); ok { //nolint:errorlint // A wrapped errno already names its path.
 			return NewPathError("write", entries[index].Path, errno)
 		}

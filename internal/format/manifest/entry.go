@@ -77,6 +77,10 @@ func (e Entry) Validate() error {
 	if err := ValidatePath(e.Path); err != nil {
 		return err
 	}
+	return e.validateFields()
+}
+
+func (e *Entry) validateFields() error {
 	canonical := Entry{Path: e.Path, Kind: e.Kind}
 	switch e.Kind {
 	case Absent:
@@ -94,7 +98,7 @@ func (e Entry) Validate() error {
 		if e.Size < 0 || len(e.Chunks) != chunk.Count(e.Size) {
 			return apierror.New(apierror.InvalidArgument, "file %q has %d chunks for %d bytes", e.Path, len(e.Chunks), e.Size)
 		}
-		canonical = e
+		canonical = *e
 		canonical.Mode, canonical.Target = e.Mode&ModeMask, ""
 	default:
 		return apierror.New(apierror.InvalidArgument, "entry %q has unknown kind %d", e.Path, e.Kind)

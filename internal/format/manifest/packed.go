@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"strings"
@@ -21,6 +22,9 @@ const (
 // An entry's fields are varints: the length of the prefix that its path shares with the previous one, the length of the rest,
 // the length of its target, its kind, mode and size, and its time minus the previous one. The rest of the path and the target follow.
 type Packer struct {
+	// SkipsCompression makes the result about a third larger, and takes half the time.
+	SkipsCompression bool
+
 	fields, hashes, encoded []byte
 	entryCount, pathBytes   int
 	previousPath            string
@@ -50,9 +54,14 @@ func (p *Packer) Add(entry Entry) (isFull bool) {
 
 // Flush returns the entries since the last call. The result is valid until the next call of Add or Flush.
 func (p *Packer) Flush() *pb.PackedEntries {
-	encoded := chunk.Encode(p.encoded[:0], p.fields)
+	var encoded []byte
+	if p.SkipsCompression {
+		encoded = append(chunk.AppendRawHeader(p.encoded[:0]), p.fields...)
+	} else {
+		encoded = chunk.Encode(p.encoded[:0], p.fields)
+	}
 	packed := &pb.PackedEntries{EntryCount: uint32(p.entryCount), PathBytes: uint32(p.pathBytes), Fields: encoded, Hashes: p.hashes}
-	*p = Packer{fields: p.fields[:0], hashes: p.hashes[:0], encoded: encoded}
+	*p = Packer{SkipsCompression: p.SkipsCompression, fields: p.fields[:0], hashes: p.hashes[:0], encoded: encoded}
 	return packed
 }
 
@@ -102,7 +111,8 @@ func visitPacked(packed *pb.PackedEntries, visit func(Entry)) error {
 		if count := min(chunk.Count(entry.Size), len(hashes)); count > 0 { // Validate refuses too few.
 			entry.Chunks, hashes = hashes[:count:count], hashes[count:]
 		}
-		if err := entry.Validate(); err != nil {
+		firstNewName := strings.LastIndexByte(previous.Path[:shared], '/') + 1
+		if err := cmp.Or(validatePathFrom(entry.Path, firstNewName), entry.validateFields()); err != nil {
 			return fmt.Errorf("%w: %v", chunk.ErrCorrupt, err.Error())
 		}
 		visit(entry)

@@ -82,6 +82,18 @@ func TestJoinPartsRefusesWhatIsNoTree(t *testing.T) {
 	}
 }
 
+func TestUnpackValidatesANameThatStartsInThePreviousPath(t *testing.T) {
+	longName := strings.Repeat("n", MaxNameBytes)
+	for previous, invalid := range map[string]string{"a/.b": "a/.", "a/..b": "a/../b", "a/b": "a/", "a/c": "a//c", "a/" + longName: "a/" + longName + "n"} {
+		packer := Packer{SkipsCompression: true}
+		packer.Add(Entry{Path: previous})
+		packer.Add(Entry{Path: invalid})
+		entries, err := Unpack(packer.Flush())
+		require.ErrorIs(t, err, chunk.ErrCorrupt, invalid)
+		require.Equal(t, []Entry{{Path: previous}}, entries)
+	}
+}
+
 func TestUnpackReturnsValidEntriesOrFails(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	entries := slices.DeleteFunc(generateEntries(random, 20), func(entry Entry) bool { return len(entry.Target) > 0 })

@@ -11,12 +11,15 @@ import (
 // a directory are contiguous, though not always adjacent to the directory.
 
 // ValidatePath checks that path is relative, normalized, and within Linux's limits.
-func ValidatePath(path string) error {
+func ValidatePath(path string) error { return validatePathFrom(path, 0) }
+
+// validatePathFrom is ValidatePath for a path whose names before firstIndex are valid. A name starts there.
+func validatePathFrom(path string, firstIndex int) error {
 	if len(path) > MaxPathBytes {
 		return apierror.New(apierror.LimitExceeded, "path %.80q... has %d bytes, and the limit is %d", path, len(path), MaxPathBytes)
 	}
 	// Unlike a split, this loop makes no call per name, which matters in deep trees.
-	for start, end, hasNUL := 0, 0, false; end <= len(path); end++ {
+	for start, end, hasNUL := firstIndex, firstIndex, false; end <= len(path); end++ {
 		if end < len(path) && path[end] != '/' {
 			hasNUL = hasNUL || path[end] == 0
 			continue

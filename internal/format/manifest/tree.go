@@ -269,15 +269,38 @@ func diffNodes(from, to *node, yield func(Difference) bool) bool {
 	switch {
 	case from == to:
 		return true
-	case from != nil && to != nil && from.entry.Path == to.entry.Path:
+	case from == nil:
+		return to.visitAdditions(yield)
+	case to != nil && from.entry.Path == to.entry.Path:
 		return diffNodes(from.left, to.left, yield) && (from.entry.Equal(to.entry) || yield(Difference{from, to})) && diffNodes(from.right, to.right, yield)
-	case to == nil || from != nil && from.isAbove(to):
+	case to == nil || from.isAbove(to):
 		// The root with the higher priority cannot occur in the other subtree.
 		left, right := to.split(from.entry.Path)
 		return diffNodes(from.left, left, yield) && yield(Difference{before: from}) && diffNodes(from.right, right, yield)
 	default:
 		left, right := from.split(to.entry.Path)
 		return diffNodes(left, to.left, yield) && yield(Difference{after: to}) && diffNodes(right, to.right, yield)
+	}
+}
+
+func (n *node) visitAdditions(yield func(Difference) bool) bool {
+	for ; n != nil; n = n.right {
+		if n.left != nil && !n.left.visitAdditions(yield) || !yield(Difference{after: n}) {
+			return false
+		}
+	}
+	return true
+}
+
+// AllChanges iterates over the second entries of Diff without copying them. The caller must not modify them.
+func AllChanges(from, to Tree) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		diffNodes(from.root, to.root, func(difference Difference) bool {
+			if difference.after == nil {
+				return yield(&Entry{Path: difference.GetPath()})
+			}
+			return yield(&difference.after.entry)
+		})
 	}
 }
 
@@ -293,19 +316,35 @@ func ListChanges(from, to Tree) []Entry {
 // ValidateSince checks that t is well-formed, given that previous is: each entry's
 // parent is a directory, and only directories have descendants.
 func (t Tree) ValidateSince(previous Tree) error {
-	validParent := ""
-	for before, after := range Diff(previous, t) {
-		if parent, _ := SplitPath(after.Path); after.Exists() && parent != "" && parent != validParent {
-			if t.Get(parent).Kind != Directory {
-				return apierror.New(apierror.InvalidArgument, "the parent of %q is not a directory", after.Path)
+	// directories is a stack of paths that are directories in t, in path order. It spares most lookups of a parent.
+	directories := []string{""}
+	for difference := range AllDifferences(previous, t) {
+		path, kind := difference.GetPath(), difference.after.getKind()
+		if parent, _ := SplitPath(path); kind != Absent && parent != directories[len(directories)-1] {
+			for directories[len(directories)-1] > parent {
+				directories = directories[:len(directories)-1]
 			}
-			validParent = parent
+			if directories[len(directories)-1] != parent {
+				if t.Get(parent).Kind != Directory {
+					return apierror.New(apierror.InvalidArgument, "the parent of %q is not a directory", path)
+				}
+				directories = append(directories, parent)
+			}
 		}
-		if before.Kind == Directory && after.Kind != Directory {
-			for descendant := range t.Descendants(after.Path) {
-				return apierror.New(apierror.InvalidArgument, "%q is below %q, which is not a directory", descendant.Path, after.Path)
+		if kind == Directory {
+			directories = append(directories, path)
+		} else if difference.before.getKind() == Directory {
+			for descendant := range t.Descendants(path) {
+				return apierror.New(apierror.InvalidArgument, "%q is below %q, which is not a directory", descendant.Path, path)
 			}
 		}
 	}
 	return nil
+}
+
+func (n *node) getKind() Kind {
+	if n == nil {
+		return Absent
+	}
+	return n.entry.Kind
 }

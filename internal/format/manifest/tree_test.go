@@ -3,6 +3,7 @@ package manifest
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -94,6 +95,24 @@ func TestValidateSince(t *testing.T) {
 	}
 	changes := []Entry{{Path: "d", Kind: File}, {Path: "d/f"}}
 	require.NoError(t, base.Apply(changes).ValidateSince(base))
+}
+
+func TestValidateSinceFindsExactlyTheTreesWithOrphans(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	paths := []string{"a", "a.b", "a.b/c", "a/b", "a/b.c", "a/b/c", "a/c", "a0", "a0/a", "b"}
+	var previous Tree
+	for range 5000 {
+		tree := previous
+		for range 1 + random.IntN(6) {
+			tree = tree.Apply([]Entry{{Path: paths[random.IntN(len(paths))], Kind: []Kind{Absent, File, Directory, Directory}[random.IntN(4)]}})
+		}
+		hasOrphan := slices.ContainsFunc(slices.Collect(tree.All()), func(entry Entry) bool { return tree.IsOrphan(entry.Path) })
+		require.Equal(t, hasOrphan, tree.ValidateSince(previous) != nil)
+		require.Equal(t, hasOrphan, tree.ValidateSince(Tree{}) != nil)
+		if !hasOrphan {
+			previous = tree
+		}
+	}
 }
 
 func TestValidatePath(t *testing.T) {

@@ -130,7 +130,7 @@ type dirent struct {
 // beside its inode gets blocks of the body, whose addresses are known only once the header's size is.
 type Layout struct {
 	image    Image
-	children map[string][]manifest.Entry
+	children map[string][]*manifest.Entry
 	now      int64
 	// spacing is the alignment of inodes, in bytes.
 	spacing int64
@@ -151,15 +151,14 @@ type Layout struct {
 
 // chunkedFile is a file whose inode ends, and whose chunk indexes start, at offset in the body. A symbolic link has no chunks.
 type chunkedFile struct {
-	path   string
+	entry  *manifest.Entry
 	offset int
 	nid    uint64
-	chunks []chunk.Hash
 }
 
 // NewLayout encodes a layer: children lists each directory's entries in name order, and the root is "".
 // All files belong to user and group 0. An inode takes a block of the image file, or 1 KiB with isCompact.
-func NewLayout(children map[string][]manifest.Entry, isCompact bool) *Layout {
+func NewLayout(children map[string][]*manifest.Entry, isCompact bool) *Layout {
 	l := &Layout{children: children, now: time.Now().UnixNano(), spacing: inodeSpacing}
 	if isCompact {
 		l.spacing = compactInodeSpacing
@@ -169,11 +168,11 @@ func NewLayout(children map[string][]manifest.Entry, isCompact bool) *Layout {
 	}
 	l.bodyBlock = chooseBodyBlock(int64(l.image.EntryCount) * l.spacing)
 	l.files, l.image.extents = make([]chunkedFile, 0, l.image.EntryCount), make([]extent, 1, len(children)+l.image.EntryCount+4)
-	l.image.body = make([]byte, rootNid*nidUnit, 2*BlockSize+160*(len(children)+l.image.EntryCount))
-	root := manifest.Entry{Kind: manifest.Directory, Mode: 0o700}
+	l.image.body = make([]byte, rootNid*nidUnit, 2*BlockSize+112*(len(children)+l.image.EntryCount))
+	root := &manifest.Entry{Kind: manifest.Directory, Mode: 0o700}
 	if isCompact {
-		empty := manifest.Entry{Path: "/", Kind: root.Kind, Mode: root.Mode} // No layer has that path.
-		l.addDirectory(root, []dirent{{name: EmptyDirectory}, {name: ContentDirectory}}, []manifest.Entry{empty, root}, rootNid)
+		empty := &manifest.Entry{Path: "/", Kind: root.Kind, Mode: root.Mode} // No layer has that path.
+		l.addDirectory(root, []dirent{{name: EmptyDirectory}, {name: ContentDirectory}}, []*manifest.Entry{empty, root}, rootNid)
 	} else {
 		l.addEntry(root, rootNid)
 	}
@@ -216,10 +215,10 @@ func (l *Layout) Build(locate Locator, workerCount int) (Image, error) {
 func (l *Layout) writeChunkIndexes(files []chunkedFile, locate Locator) (err error) {
 	deviceIDs := map[string]uint16{}
 	for _, file := range files {
-		for index, hash := range file.chunks {
+		for index, hash := range file.entry.Chunks {
 			segmentPath, offset, ok := locate(hash)
 			if !ok || offset%BlockSize != 0 || offset/BlockSize >= math.MaxUint32 {
-				return fmt.Errorf("chunk %s of %q has no aligned position in the cache", hash, file.path)
+				return fmt.Errorf("chunk %s of %q has no aligned position in the cache", hash, file.entry.Path)
 			}
 			deviceID, ok := deviceIDs[segmentPath]
 			if !ok {
@@ -355,7 +354,7 @@ func (l *Layout) addInodeWithData(fields inode) (nid uint64, dataOffset int) {
 }
 
 // addDirectory takes the names of entries in dirents.
-func (l *Layout) addDirectory(directory manifest.Entry, dirents []dirent, entries []manifest.Entry, parentNid uint64) uint64 {
+func (l *Layout) addDirectory(directory *manifest.Entry, dirents []dirent, entries []*manifest.Entry, parentNid uint64) uint64 {
 	fields := inode{layout: layoutPlain, mode: unix.S_IFDIR | directory.Mode, modifiedNanos: cmp.Or(directory.ModifiedNanos, l.now), linkCount: 2}
 	for index, entry := range entries {
 		if dirents[index].fileType = fileTypes[entry.Kind]; entry.Kind == manifest.Directory {
@@ -407,7 +406,7 @@ func encodeDirents(dirents []dirent, output []byte) (size int) {
 	return size
 }
 
-func (l *Layout) addEntry(entry manifest.Entry, parentNid uint64) uint64 {
+func (l *Layout) addEntry(entry *manifest.Entry, parentNid uint64) uint64 {
 	switch entry.Kind {
 	case manifest.Directory:
 		entries, prefixLength := l.children[entry.Path], len(manifest.GetPrefix(entry.Path))
@@ -421,7 +420,7 @@ func (l *Layout) addEntry(entry manifest.Entry, parentNid uint64) uint64 {
 	case manifest.Symlink:
 		nid, dataOffset := l.addInodeWithData(inode{mode: unix.S_IFLNK | 0o777, size: int64(len(entry.Target)), modifiedNanos: entry.ModifiedNanos})
 		copy(l.image.body[dataOffset:], entry.Target)
-		l.files = append(l.files, chunkedFile{path: entry.Path, nid: nid})
+		l.files = append(l.files, chunkedFile{entry: entry, nid: nid})
 		return nid
 	default:
 		_, nid := l.addInode(inode{mode: unix.S_IFCHR}, 0)
@@ -429,12 +428,12 @@ func (l *Layout) addEntry(entry manifest.Entry, parentNid uint64) uint64 {
 	}
 }
 
-func (l *Layout) addFile(entry manifest.Entry) uint64 {
+func (l *Layout) addFile(entry *manifest.Entry) uint64 {
 	fields := inode{mode: unix.S_IFREG | entry.Mode, size: entry.Size, modifiedNanos: entry.ModifiedNanos}
 	if entry.Size > 0 {
 		fields.layout, fields.union = layoutChunks, chunkFormatIndexes|uint32(bits.TrailingZeros(chunk.MaxSize/BlockSize))
 	}
 	_, nid := l.addInode(fields, 0)
-	l.files = append(l.files, chunkedFile{path: entry.Path, offset: l.extendBody(len(entry.Chunks) * chunkIndexSize), nid: nid, chunks: entry.Chunks})
+	l.files = append(l.files, chunkedFile{entry: entry, offset: l.extendBody(len(entry.Chunks) * chunkIndexSize), nid: nid})
 	return nid
 }

@@ -35,14 +35,14 @@ func checkImage(t *testing.T, isCompact bool, prefix string, fileCount int) {
 	require.NoError(t, os.WriteFile(segments[hashes[0]], first, 0o600))
 	require.NoError(t, os.WriteFile(segments[hashes[1]], second, 0o600))
 
-	children := map[string][]manifest.Entry{"": {
+	children := map[string][]*manifest.Entry{"": {
 		{Path: "-sorts-before-dot", Kind: manifest.File, Mode: 0o640, Size: int64(len(content)), Chunks: hashes, ModifiedNanos: 1234567890123456789},
 		{Path: "flat", Kind: manifest.Directory, Mode: 0o755},
 		{Path: "link", Kind: manifest.Symlink, Target: strings.Repeat("t", 3000)},
 		{Path: "whiteout"},
 	}}
 	for index := range fileCount {
-		children["flat"] = append(children["flat"], manifest.Entry{Path: fmt.Sprintf("flat/%05d%s", index, strings.Repeat("n", index%31)), Kind: manifest.File})
+		children["flat"] = append(children["flat"], &manifest.Entry{Path: fmt.Sprintf("flat/%05d%s", index, strings.Repeat("n", index%31)), Kind: manifest.File})
 	}
 	image, err := NewLayout(children, isCompact).Build(func(hash chunk.Hash) (string, int64, bool) { return segments[hash], BlockSize, true }, 4)
 	require.NoError(t, err)
@@ -75,7 +75,7 @@ func checkImage(t *testing.T, isCompact bool, prefix string, fileCount int) {
 }
 
 func TestChunkWithoutAlignedPositionIsRefused(t *testing.T) {
-	children := map[string][]manifest.Entry{"": {{Path: "file", Kind: manifest.File, Size: 1, Chunks: make([]chunk.Hash, 1)}}}
+	children := map[string][]*manifest.Entry{"": {{Path: "file", Kind: manifest.File, Size: 1, Chunks: make([]chunk.Hash, 1)}}}
 	for offset, isFound := range map[int64]bool{0: false, 512: true, BlockSize << 32: true} {
 		_, err := NewLayout(children, false).Build(func(chunk.Hash) (string, int64, bool) { return "segment", offset, isFound }, 1)
 		require.ErrorContains(t, err, `"file" has no aligned position`)

@@ -14,7 +14,7 @@ func (l *Layout) ListInodes() []Inode {
 		numberFlag = metaboxNumberFlag
 	}
 	for index, file := range l.files {
-		inodes[index] = Inode{file.path, uint32(file.nid) | numberFlag}
+		inodes[index] = Inode{file.entry.Path, uint32(file.nid) | numberFlag}
 	}
 	return inodes
 }

@@ -121,7 +121,7 @@ func (r *Redirects) ListTables() []*RedirectTable {
 		tablesByID[virtualID] = tables[index]
 	}
 	for _, file := range l.files {
-		for position := range file.chunks {
+		for position := range file.entry.Chunks {
 			encoded := l.image.body[file.offset+position*chunkIndexSize:]
 			if t := tablesByID[encoded[deviceIDOffset]]; t != nil {
 				idOffset := int64(file.nid)*nidUnit + inodeSize + int64(position)*chunkIndexSize + deviceIDOffset

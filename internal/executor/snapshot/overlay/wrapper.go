@@ -86,7 +86,7 @@ func getWrapperName(index int) string { return strconv.Itoa(1e6 + index) }
 
 // buildWrapperImage returns an image with one file for each of its devices. A chunk's hash is its offset and the index of its device.
 func buildWrapperImage(devices []*os.File) (erofs.Image, error) {
-	entries := make([]manifest.Entry, len(devices))
+	entries := make([]*manifest.Entry, len(devices))
 	for index, device := range devices {
 		size, err := device.Seek(0, io.SeekEnd)
 		if err != nil {
@@ -97,7 +97,7 @@ func buildWrapperImage(devices []*os.File) (erofs.Image, error) {
 			binary.LittleEndian.PutUint64(hashes[position][:], uint64(position)*chunk.MaxSize)
 			binary.LittleEndian.PutUint64(hashes[position][8:], uint64(index))
 		}
-		entries[index] = manifest.Entry{Path: getWrapperName(index), Kind: manifest.File, Mode: 0o400, Size: size, Chunks: hashes}
+		entries[index] = &manifest.Entry{Path: getWrapperName(index), Kind: manifest.File, Mode: 0o400, Size: size, Chunks: hashes}
 	}
 	return erofs.NewLayout(snapshot.Layer{"": entries}, false).Build(func(hash chunk.Hash) (string, int64, bool) {
 		return string(hash[8:16]), int64(binary.LittleEndian.Uint64(hash[:])), true
