@@ -32,19 +32,20 @@ import (
 )
 
 var (
-	seed       = flag.Uint64("seed", 1, "seed of the workspace and of the files that a light run reads")
-	fileCount  = flag.Int("files", 80_000, "number of files in the workspace, of 25 kB on average")
-	linkRate   = flag.Float64("link-rate", 80e6, "bytes per second from and to each storage node")
-	roundTrip  = flag.Duration("round-trip", 2*time.Millisecond, "round-trip time to each storage node")
-	usesBtrfs  = flag.Bool("btrfs-cache", false, "keep the cache on a Btrfs with data checksums, on a loop device")
-	modes      = flag.String("modes", "default", "comma-separated list of default, lazy and complete")
-	hasSibling = flag.Bool("sibling", false, "also time a full read beside a cached workspace with the same files")
+	seed              = flag.Uint64("seed", 1, "seed of the workspace and of the files that a light run reads")
+	fileCount         = flag.Int("files", 80_000, "number of files in the workspace, of 25 kB on average")
+	linkRate          = flag.Float64("link-rate", 80e6, "bytes per second from and to each storage node")
+	roundTrip         = flag.Duration("round-trip", 2*time.Millisecond, "round-trip time to each storage node")
+	usesBtrfs         = flag.Bool("btrfs-cache", false, "keep the cache on a Btrfs with data checksums, on a loop device")
+	modes             = flag.String("modes", "default", "comma-separated list of default, lazy and complete")
+	executorCoreCount = flag.Int("executor-cores", 4, "number of cores that the executor and the readers share")
+	hasSibling        = flag.Bool("sibling", false, "also time a full read beside a cached workspace with the same files")
 )
 
 const (
-	storageCount, executorCoreCount = 5, 4
-	lightFileCount, readerCount     = 100, 8
-	meanFileBytes                   = 25_000
+	storageCount                = 5
+	lightFileCount, readerCount = 100, 8
+	meanFileBytes               = 25_000
 )
 
 func TestMain(m *testing.M) { testcluster.RunInMountNamespace(m) }
@@ -72,7 +73,7 @@ func startFixture(b *testing.B) *fixture {
 			cores = append(cores, core)
 		}
 	}
-	f.executor, f.executorCores = f.Executors[1], cores[:min(executorCoreCount, len(cores))]
+	f.executor, f.executorCores = f.Executors[1], cores[:min(*executorCoreCount, len(cores))]
 	if otherCores := cores[len(f.executorCores):]; len(otherCores) > 0 { // The other nodes inherit this.
 		testcluster.RunTool(b, "taskset", "--all-tasks", "--cpu-list", "--pid", formatCores(otherCores), strconv.Itoa(os.Getpid()))
 		b.Cleanup(func() {

@@ -44,18 +44,18 @@ type fleet struct {
 }
 
 func getExecutorCores(index int) string {
-	return fmt.Sprintf("%d-%d", index*executorCoreCount, (index+1)*executorCoreCount-1)
+	return fmt.Sprintf("%d-%d", index**executorCoreCount, (index+1)**executorCoreCount-1)
 }
 
 func startFleet(b *testing.B) *fleet {
-	require.Greater(b, runtime.NumCPU(), *executorCount*executorCoreCount, "number of cores")
+	require.Greater(b, runtime.NumCPU(), *executorCount**executorCoreCount, "number of cores")
 	f := &fleet{Cluster: testcluster.Init(b, testcluster.Config{StorageCount: storageCount, ExecutorCount: *executorCount + 1, Backend: testcluster.Overlay})}
 	f.executors, f.importer = f.Executors[:*executorCount], f.Executors[*executorCount]
 	f.importer.Argv = append(f.importer.Argv, "--no-peer-sharing")
 	pinProcess := func(firstCore int) {
 		testcluster.RunTool(b, "taskset", "--all-tasks", "--cpu-list", "--pid", fmt.Sprintf("%d-%d", firstCore, runtime.NumCPU()-1), strconv.Itoa(os.Getpid()))
 	}
-	pinProcess(*executorCount * executorCoreCount)
+	pinProcess(*executorCount * *executorCoreCount)
 	b.Cleanup(func() { pinProcess(0) })
 	for _, node := range slices.Concat(f.Storage, f.executors) {
 		var inbound, outbound []*link
@@ -67,7 +67,7 @@ func startFleet(b *testing.B) *fleet {
 			f.storageLinks = append(f.storageLinks, outbound...)
 		}
 		insertProxy(b, node, func(callerCore int) (*link, *link) {
-			if index := callerCore / executorCoreCount; index < len(inbound) {
+			if index := callerCore / *executorCoreCount; index < len(inbound) {
 				return inbound[index], outbound[index]
 			}
 			return &link{bytesPerSecond: 1e12, delay: *roundTrip / 2}, &link{bytesPerSecond: 1e12, delay: *roundTrip / 2}
