@@ -299,13 +299,16 @@ func (w *Workspace) FillRange(segmentID SegmentID, offset, length int64, fetch f
 		}
 		return indexes, refs
 	}
-	if _, refs := listMissing(); len(refs) > 0 {
+	indexes, refs := listMissing()
+	// Each write reports itself, so the range needs a report only if part of it was written before this call.
+	wasAbsent := len(indexes) > s.findExtent(min(offset+length, s.size)-1)-s.findExtent(offset)
+	if len(refs) > 0 {
 		if err := fetch(refs); err != nil {
 			return err
 		}
 	}
 	// The chunks of a retired segment arrive elsewhere.
-	indexes, refs := listMissing()
+	indexes, refs = listMissing()
 	for position, ref := range refs {
 		data, err := w.ReadChunk(ref.Hash, nil)
 		if err == nil {
@@ -315,8 +318,9 @@ func (w *Workspace) FillRange(segmentID SegmentID, offset, length int64, fetch f
 			return err
 		}
 	}
-	start := offset &^ (BlockSize - 1)
-	w.cache.config.Observer.ReportFill(s.id, start, min(alignSize(int(offset+length)), s.size)-start)
+	if start := offset &^ (BlockSize - 1); !wasAbsent {
+		w.cache.config.Observer.ReportFill(s.id, start, min(alignSize(int(offset+length)), s.size)-start)
+	}
 	return nil
 }
 

@@ -133,6 +133,17 @@ func (c *connection) sendMessage(message proto.Message, descriptors ...int) erro
 	return err
 }
 
+// trySendMessage reports whether the socket took message at once. That spares the wake-up of a goroutine that may block.
+func (c *connection) trySendMessage(message proto.Message) (isSent bool) {
+	data, marshalErr := proto.Marshal(message)
+	if socket, err := c.SyscallConn(); err == nil && marshalErr == nil {
+		_ = socket.Control(func(descriptor uintptr) { // sendMessage reports every error.
+			isSent = unix.Send(int(descriptor), data, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL) == nil
+		})
+	}
+	return isSent
+}
+
 // receiveMessage returns the files that came with message. The caller closes them.
 func (c *connection) receiveMessage(message proto.Message) ([]*os.File, error) {
 	return c.readMessage(message, 0)

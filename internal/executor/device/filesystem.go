@@ -146,22 +146,6 @@ func (f fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	}
 }
 
-// Read ignores interrupts. The kernel lets a reader be killed while its request is still waiting here.
-func (f fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	v, offset := f.getSegment(in.NodeId), int64(in.Offset)
-	buffer = buffer[:max(min(int64(in.Size), v.size-offset), 0)]
-	err := f.waitForRange(v, offset, int64(len(buffer)))
-	if err == nil {
-		_, err = v.file.ReadAt(buffer, offset)
-	}
-	if err != nil {
-		v.recordFailure.Do(func() { f.recordFailedRead(v, err) })
-		return nil, fuse.EIO
-	}
-	f.recordRead(v, offset, int64(len(buffer)))
-	return fuse.ReadResultData(buffer), fuse.OK
-}
-
 func (s *server) recordRead(v *segment, offset, length int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -188,6 +172,7 @@ func (s *server) recordFailedRead(v *segment, cause error) {
 // waiter is a read of missing blocks.
 type waiter struct {
 	offset, length int64
+	timeout        time.Duration
 	// err is set before done is closed.
 	err  error
 	done chan struct{}
@@ -197,29 +182,33 @@ func (w *waiter) newMiss(v *segment) *pb.DeviceEvent {
 	return &pb.DeviceEvent{Event: &pb.DeviceEvent_Miss{Miss: &pb.DeviceRange{SegmentId: v.id.Bytes(), Offset: w.offset, Length: w.length}}}
 }
 
-func (s *server) waitForRange(v *segment, offset, length int64) error {
-	s.mutex.Lock()
+// addWaiter returns nil if the range is present. It requires the mutex.
+func (s *server) addWaiter(v *segment, offset, length int64) *waiter {
 	if v.presence.HasRange(offset, length) {
-		s.mutex.Unlock()
 		return nil
 	}
-	w := &waiter{offset: offset, length: length, done: make(chan struct{})}
+	w := &waiter{offset: offset, length: length, timeout: s.readTimeout, done: make(chan struct{})}
 	s.sendInBackground(w.newMiss(v))
-	timeout := s.readTimeout
 	// The kernel repeats a failed read. Without a prompt second failure, a page fault in a program that receives frequent signals would never end.
 	if v.hasTimedOut || v.isRefused[[2]int64{offset, length}] {
-		timeout = 0
+		w.timeout = 0
 	}
 	v.waiters = append(v.waiters, w)
-	s.mutex.Unlock()
+	return w
+}
 
+// waitForRange takes the result of addWaiter.
+func (s *server) waitForRange(v *segment, w *waiter) error {
+	if w == nil {
+		return nil
+	}
 	select {
 	case <-w.done:
-	case <-time.After(timeout):
+	case <-time.After(w.timeout):
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		v.endWaiters(fmt.Errorf("its content did not arrive within %v", s.readTimeout), func(other *waiter) bool { return other == w })
-		v.hasTimedOut = v.hasTimedOut || w.err != nil && timeout > 0
+		v.hasTimedOut = v.hasTimedOut || w.err != nil && w.timeout > 0
 	}
 	return w.err
 }

@@ -14,7 +14,10 @@ func TestRepeatOfARefusedReadDoesNotWaitForTheExecutor(t *testing.T) {
 		s, v := &server{readTimeout: time.Hour}, &segment{size: 1 << 20, presence: make(Presence, 32)}
 		results := make(chan error, 1)
 		startRead := func() {
-			go func() { results <- s.waitForRange(v, 4096, 4096) }()
+			s.mutex.Lock()
+			w := s.addWaiter(v, 4096, 4096)
+			s.mutex.Unlock()
+			go func() { results <- s.waitForRange(v, w) }()
 			synctest.Wait()
 		}
 		for range 2 {
@@ -25,7 +28,7 @@ func TestRepeatOfARefusedReadDoesNotWaitForTheExecutor(t *testing.T) {
 			s.mutex.Unlock()
 			require.ErrorIs(t, <-results, errNoSource)
 			start := time.Now()
-			require.Error(t, s.waitForRange(v, 4096, 4096))
+			require.Error(t, s.waitForRange(v, s.addWaiter(v, 4096, 4096)))
 			require.Zero(t, time.Since(start))
 			require.False(t, v.hasTimedOut, "other ranges must still wait")
 			time.Sleep(2 * refusalPeriod)

@@ -23,7 +23,7 @@ func TestRequestWhoseReplyExceedsTheBufferIsAnswered(t *testing.T) {
 	pipes <- replyPipe
 	loop := requestLoop{connection: pipe[1], pipes: pipes, protocol: fuse.NewProtocolServer(fuse.NewDefaultRawFileSystem(), &fuse.MountOptions{})}
 	request := fuse.ReadIn{InHeader: fuse.InHeader{Opcode: opcodeReadDirectory, Unique: 42, NodeId: fuse.FUSE_ROOT_ID}, Size: 4096}
-	loop.handleBlocking(unsafe.Slice((*byte)(unsafe.Pointer(&request)), unsafe.Sizeof(request)), maxHeaderBytes)
+	loop.handleBlocking(unsafe.Slice((*byte)(unsafe.Pointer(&request)), unsafe.Sizeof(request)))
 
 	var reply fuse.OutHeader
 	_, err = unix.Read(pipe[0], unsafe.Slice((*byte)(unsafe.Pointer(&reply)), replyHeaderBytes))

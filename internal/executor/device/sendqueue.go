@@ -23,11 +23,17 @@ type queuedRequest struct {
 func (s *Session) sendRequest(request *pb.DeviceRequest, descriptors ...int) {
 	queued := queuedRequest{request, descriptors, make(chan struct{})}
 	s.mutex.Lock()
-	if s.sendQueue = append(s.sendQueue, queued); len(s.sendQueue) == 1 {
+	s.sendQueue = append(s.sendQueue, queued)
+	isFirst, isStalled := len(s.sendQueue) == 1, s.isStalled
+	s.mutex.Unlock()
+	if isFirst && len(descriptors) == 0 && s.connection.trySendMessage(request) {
+		if next, found := s.advanceQueue(); found {
+			go s.sendQueuedRequests(next)
+		}
+		return
+	} else if isFirst {
 		go s.sendQueuedRequests(queued)
 	}
-	isStalled := s.isStalled
-	s.mutex.Unlock()
 	if len(descriptors) > 0 {
 		<-queued.done // The caller closes them.
 	} else if !isStalled {
@@ -44,18 +50,21 @@ func (s *Session) sendRequest(request *pb.DeviceRequest, descriptors ...int) {
 // sendQueuedRequests runs until the queue, which starts with next, is empty.
 // A failure ends the session, because the server would then wait for a range that is present.
 func (s *Session) sendQueuedRequests(next queuedRequest) {
-	for {
+	for found := true; found; next, found = s.advanceQueue() {
 		if err := s.connection.sendMessage(next.request, next.descriptors...); err != nil {
 			_ = s.connection.CloseRead() // receiveEvents notices.
 		}
 		close(next.done)
-		s.mutex.Lock()
-		if s.sendQueue = s.sendQueue[1:]; len(s.sendQueue) == 0 {
-			s.sendQueue, s.isStalled = nil, false
-			s.mutex.Unlock()
-			return
-		}
-		next = s.sendQueue[0]
-		s.mutex.Unlock()
 	}
+}
+
+// advanceQueue removes the request that was sent, and returns the next, which the caller must send.
+func (s *Session) advanceQueue() (next queuedRequest, found bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.sendQueue = s.sendQueue[1:]; len(s.sendQueue) == 0 {
+		s.sendQueue, s.isStalled = nil, false
+		return queuedRequest{}, false
+	}
+	return s.sendQueue[0], true
 }

@@ -124,7 +124,7 @@ func Serve(ctx context.Context, config ServerConfig) (err error) {
 	if err != nil {
 		return err
 	}
-	if loop.handleBlocking(s.initRequest, maxHeaderBytes); !supportsResend(s.initRequest) {
+	if loop.handleBlocking(s.initRequest); !supportsResend(s.initRequest) {
 		s.standbyArguments = nil
 	}
 	if err := s.directory.startExitRecorder(); err != nil {
@@ -290,7 +290,7 @@ func (s *server) sendReady(executor *connection) error {
 
 // sendInBackground requires the mutex. A paused executor must not keep a read from its timeout.
 func (s *server) sendInBackground(event *pb.DeviceEvent) {
-	if executor := s.executor; executor != nil {
+	if executor := s.executor; executor != nil && !executor.trySendMessage(event) {
 		go executor.sendMessage(event) //nolint:errcheck // The next executor is told of every read that still waits.
 	}
 }
