@@ -202,6 +202,7 @@ func (a *app) newBenchReportCommand() *cobra.Command {
 		})
 	options.addTargetFlags(command.Flags())
 	addShardFlag(command.Flags(), &options.target.CheckedShard, "check only this part of the workspaces")
+	command.Flags().BoolVar(&options.target.IsOffline, "offline", false, "need no cluster: check the records, but not the workspaces' heads")
 	return command
 }
 

@@ -92,6 +92,9 @@ func TestShardedBenchFindsWrongAnswers(t *testing.T) {
 	output, exitCode := cluster.RunCLI(cluster.Executors[0], append([]string{"bench", "report"}, paths...)...)
 	require.Zero(t, exitCode, output)
 
+	output, exitCode = cluster.RunCLI(cluster.Executors[0], append([]string{"bench", "report", "--offline", "--executor", "absent=/absent"}, paths...)...)
+	require.Zero(t, exitCode, output)
+
 	listViolations := func(falsify func(records []*bench.Record)) string {
 		var records []*bench.Record
 		for _, path := range paths {

@@ -65,7 +65,7 @@ type MachineUsage struct {
 	Usage
 	RunCount  int `json:"runs"`
 	ColdCount int `json:"cold_runs"`
-	// MissingBytes is what the cold runs' caches lacked, and FetchBytes what the executors fetched.
+	// MissingBytes is what the cold runs' caches lacked, and FetchBytes what the executors fetched, after compression.
 	MissingBytes int64 `json:"missing_bytes"`
 	FetchBytes   int64 `json:"fetch_bytes"`
 }
@@ -181,5 +181,5 @@ func (b Breakdown) writeText(table io.Writer) {
 	seconds := m.Busy - m.Reader
 	fmt.Fprintf(table, "\nthe executors' processor time, without the readers'\t%.1f s: %.0f ms for each of %d runs, or %.0f ms for each of %d cold ones\n",
 		seconds, 1000*seconds/float64(max(m.RunCount, 1)), m.RunCount, 1000*seconds/float64(max(m.ColdCount, 1)), m.ColdCount)
-	fmt.Fprintf(table, "bytes that cold runs lacked; that were fetched\t%s; %s\n", formatBytes(m.MissingBytes), formatBytes(m.FetchBytes))
+	fmt.Fprintf(table, "bytes that cold runs lacked; that were fetched, compressed\t%s; %s\n", formatBytes(m.MissingBytes), formatBytes(m.FetchBytes))
 }

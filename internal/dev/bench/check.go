@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 
@@ -70,6 +71,9 @@ func (c *checker) addViolation(format string, arguments ...any) {
 }
 
 func (c *checker) checkWorkspace(ctx context.Context, target Target, executor Executor) error {
+	if target.IsOffline {
+		return c.checkSteps(unreadHead, 0)
+	}
 	head, digest, err := readHead(ctx, target, executor, c.workspace)
 	if err != nil {
 		return err
@@ -115,15 +119,20 @@ func (c *checker) resolveUnknownCommits(generations []client.Generation, head ui
 	}
 }
 
+// unreadHead makes checkSteps skip the comparison with the cluster's head. No cluster reaches this generation.
+const unreadHead = math.MaxUint64
+
 func (c *checker) checkSteps(head, headDigest uint64) (err error) {
 	commits := slices.DeleteFunc(slices.Clone(c.steps), func(s step) bool { return !s.hasNewGeneration() })
 	slices.SortFunc(commits, func(left, right step) int { return cmp.Compare(left.Generation, right.Generation) })
 	if c.model, err = newModel(c.files); err != nil || !c.replayCommits(commits) {
 		return err
 	}
-	if head != c.model.getHead() {
+	switch {
+	case head == unreadHead:
+	case head != c.model.getHead():
 		c.addViolation("P1: the head is generation %d, and the last accepted commit is %d", head, c.model.getHead())
-	} else if headDigest != c.model.treeDigests[head] {
+	case headDigest != c.model.treeDigests[head]:
 		c.addViolation("P1: the files of the head, generation %d, differ from the model", head)
 	}
 	shardCommits := map[int]commitIndex{}

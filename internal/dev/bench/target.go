@@ -47,6 +47,8 @@ type Target struct {
 	ShardAddresses []string
 	// CheckedShard, if set, limits a report's checks to that shard's workspaces, so that several machines can share them.
 	CheckedShard Shard
+	// IsOffline makes a report check only the records. It misses a loss that no later run saw, and takes a commit of unknown outcome as not applied.
+	IsOffline bool
 	// Meter, if set, records the time of the executor's cores, until SettleTime after the measured period. That includes background downloads.
 	Meter      *Meter
 	SettleTime time.Duration
