@@ -52,3 +52,20 @@ nothing, since unrelated workspaces share no content.
 
 ripgrep counts the word "run", and gets explicit globs in place of its own filters. That lets the model predict every line of its output. The lines of `git status` for untracked files are not checked,
 because the model does not interpret `.gitignore`.
+
+## Trials, and the time of the cores
+
+The figures at full size, and the comparison with earlier releases, came from programs that were never committed, so nobody could repeat them. `snapws bench --meter` and `test/trial/` replace those.
+
+| question | options | choice and reason |
+| --- | --- | --- |
+| Whose processor time | the executor's and the device server's processes; a cgroup; whole cores | Whole cores. Loop devices, writeback and the network run in the kernel's threads, which were 9% of the samples, and a change can move work there. The price is that nothing else may run on those cores. On one machine, unbound kernel threads still escape to others. |
+| When to read it | a timeline; both ends of each phase | Both ends. A warm run is shorter than any affordable sampling period, so a timeline would charge it with idle time. |
+| A cold light run's cost | its own phases; a whole trace | A whole trace of `--light` runs, and a fixed time after it. The background download outlasts the run, and its peers pay for it too. The report lists the fetched bytes, which shows a build that merely postponed the work. |
+| Earlier releases | each one's own `bench`; one driver | One driver. The current client drives 61ba008 too, so only the cluster differs. |
+| The common start, and collecting the records | a remote shell; a coordinator; a workspace | A workspace. Its creation time sets the start, and each shard commits its record to it. The script then needs only a way to run one command on every machine. |
+| A second trace on a cluster | import again; replay on the changed workspaces; fork generation 1 | Forks. The model needs each workspace's whole history, and an import takes most of a trial's time. |
+| Commits during a burst | the burst's own; a separate load | A separate executor with 30 small runs a second. A burst's runs commit only after their reads, so their gaps say nothing about storage. |
+
+The first layout for one machine had six executors of four cores, and everything on one disk. That disk was busy for 92% of the runs' time, and the cores for 30%, so it measured the disk: one pin waited 1.3 s.
+An ext4 image on a tmpfs was worse, because its one loop device was as busy. Storage now gets a tmpfs, and there are four executors of two cores.
