@@ -19,6 +19,6 @@ The same tester turned the TOML check off with `1.5e1_000`, whose exponent is no
 
 **Fourth fix.** Keys that are sequences or mappings are compared by a digest of their values, and integers at any size and in base 60. As in Python, `true` equals `1`, and `-0.0` equals `0`.
 
-**Not covered.** An integer of over 1,024 characters is compared only by its text. The check is off if the parser refuses both the base and a side, as with a template.
+**Not covered.** An integer of over 1,024 characters is compared only by its text. A file that never parsed has [a simpler check](merged-template-has-a-duplicated-key.md).
 
 **Tests.** `TestMergeKeepsTheFormat` and `TestMergeComparesYAMLKeysByValue` in `internal/executor/textmerge`, and `TestMergeRefusesANewDuplicateBesideARemovedOne` in `test/writeback`.

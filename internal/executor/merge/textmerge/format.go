@@ -37,15 +37,15 @@ func (parse parser) countDefects(content []byte) (defectCounts, error) {
 // checkFormat fails if merged breaks a rule of its format that both sides obey, or if it cannot be checked because a side broke the syntax.
 // JSON Lines needs no check, since each line of merged is a whole line of one side.
 func checkFormat(filePath string, base, ours, theirs, merged []byte) error {
-	var parse parser
-	name, defect, isBounded, isStrict := "", "a duplicated key", false, true
+	var parse, parseTemplate parser
+	name, defect, isBounded := "", "a duplicated key", false
 	switch extension := strings.ToLower(path.Ext(filePath)); extension {
 	case ".json", ".ipynb":
-		name, parse = "JSON", parseJSON
+		name, parse, parseTemplate = "JSON", parseJSON, parseJSONTemplate
 	case ".yaml", ".yml":
-		name, defect, parse, isBounded = "YAML", "a duplicated key or anchor", parseYAML, true
+		name, defect, parse, parseTemplate, isBounded = "YAML", "a duplicated key or anchor", parseYAML, parseYAMLTemplate, true
 	case ".toml":
-		name, parse, isBounded = "TOML", parseTOML, true
+		name, parse, parseTemplate, isBounded = "TOML", parseTOML, parseTOMLTemplate, true
 	case ".csv", ".tsv":
 		header := getFirstLine(base)
 		if len(ours) > 0 && len(theirs) > 0 && getFirstLine(ours) != header && getFirstLine(theirs) != header {
@@ -58,14 +58,19 @@ func checkFormat(filePath string, base, ours, theirs, merged []byte) error {
 			return errors.New("one side rewrote the rows of the table with other columns, and the other side's rows have the old ones")
 		}
 		name, defect, parse = "CSV", "rows with different numbers of fields", newTableParser(extension == ".tsv")
-		base = nil       // A table has at most one defect, so its counts are not additive.
-		isStrict = false // Readers of tables differ in how they take quotes.
+		base = nil // A table has at most one defect, so its counts are not additive.
 	default:
 		return nil
 	}
 	if isBounded && max(len(ours), len(theirs)) > maxParsedBytes {
 		return fmt.Errorf("only %s files of up to %d bytes are merged", name, maxParsedBytes)
 	}
+	return parse.checkDefects(parseTemplate, name, defect, [...][]byte{base, ours, theirs, merged})
+}
+
+// checkDefects ends checkFormat. parseTemplate replaces parse if that rejects the base and a side. It is nil for a table and for a template.
+func (parse parser) checkDefects(parseTemplate parser, name, defect string, versions [4][]byte) error {
+	base, ours, theirs, merged := versions[0], versions[1], versions[2], versions[3]
 	defects, err := parse.countDefects(merged)
 	if err == nil && len(defects) == 0 {
 		return nil
@@ -73,9 +78,12 @@ func checkFormat(filePath string, base, ours, theirs, merged []byte) error {
 	ourDefects, ourErr := parse.countDefects(ours)
 	theirDefects, theirErr := parse.countDefects(theirs)
 	baseDefects, baseErr := parse.countDefects(base) // A malformed version has no known defects.
-	if isSideMalformed := ourErr != nil || theirErr != nil; isSideMalformed && (baseErr != nil || !isStrict) {
-		return nil //nolint:nilerr // Such a file, as a template, has no format to keep.
-	} else if err != nil {
+	switch isSideMalformed := ourErr != nil || theirErr != nil; {
+	case isSideMalformed && parseTemplate == nil:
+		return nil //nolint:nilerr // Readers of tables differ in how they take quotes.
+	case isSideMalformed && baseErr != nil:
+		return parseTemplate.checkDefects(nil, name, "a duplicated key", versions)
+	case err != nil:
 		return fmt.Errorf("the merged file would not be valid %s: %w", name, err)
 	}
 	for key, count := range defects {

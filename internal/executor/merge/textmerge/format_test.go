@@ -1,6 +1,7 @@
 package textmerge
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -49,6 +50,45 @@ func TestMergeKeepsTheFormat(t *testing.T) {
 			require.NoError(t, err, test.path)
 		} else {
 			require.ErrorContains(t, err, test.expectedError, test.path)
+		}
+	}
+}
+
+func TestMergeRejectsADuplicatedKeyOfATemplate(t *testing.T) {
+	const (
+		yaml = "{{- if .on }}\nname: a\n%sport: 1\n{{- end }}\nhost: b\n%s"
+		json = "// comment {\n{\n%s\"a\": {{ .a }},\n\"b\": \"}\\\"\",\n%s}\n"
+		toml = "[[items]]\n[items.x]\n%sa = {{ a }}\nb = 1\n%s"
+	)
+	for _, test := range []struct {
+		path, template, ours, theirs string
+		isDuplicated                 bool
+	}{
+		{"a.yaml", yaml, "k: 1", `"k": {{ .k }}`, true},
+		{"a.yaml", yaml, "{{ .k }}:", "{{ .k }}: 2", true},
+		{"a.yaml", yaml, "a/b:c: 1", "a/b:c: 2", true},
+		{"a.yaml", "{{ x }}y\nenv:\n- name: a\n%s  b: 1\n{{- end }}\n%s", "  k: 1", "  k: 2", true},
+		{"a.yaml", "{{ x }}y\nenv:\n- name: a\n%s- name: b\n%s", "  k: 1", "  k: 2", false},
+		{"a.yaml", "{{ x }}y\nenv:\n  -\n%s    a: 1\n  -\n    b: 1\n%s", "    k: 1", "    k: 2", false},
+		{"a.yaml", "{{ x }}y\nenv:\n%s- name: a\n%s", "- name: b", "- name: c", false},
+		{"a.yaml", "{{ x }}y\na:\n%sb:\n%s", "  k: 1", "  k: 2", false},
+		{"a.yaml", "{{ if x }}\nk: 1\n%s{{ else }}\nk: 2\n%s{{ end }}\n", "a: 1", "b: 2", false},
+		{"a.yaml", yaml, "k: 1", "---\nk: 2", false},
+		{"a.yaml", yaml, "# note: 1\n{{/* note: 1 */}}", "# note: 2\n{{/* note: 2 */}}", false},
+		{"a.json", json, `"k": 1,`, `"k" : 2,`, true},
+		{"a.json", json, `"k": 1,`, `"c": {"k": "k"},`, false},
+		{"a.json", json, `"k": 1,`, `/* "k": 2, */ // "k": 3`, false},
+		{"a.toml", toml, "k = 1", "k=2", true},
+		{"a.toml", toml, "[t]", "[t] # comment", true},
+		{"a.toml", toml, "k = 1", "[t]\nk = 2", false},
+		{"a.toml", toml, "k = 1", "[[items]]\n[items.x]\nk = 2", false},
+	} {
+		render := func(first, second string) []byte { return fmt.Appendf(nil, test.template, first, second) }
+		_, err := Merge(test.path, render("", ""), render(test.ours+"\n", ""), render("", test.theirs+"\n"), false)
+		if test.isDuplicated {
+			require.ErrorContains(t, err, "a duplicated key", test)
+		} else {
+			require.NoError(t, err, test)
 		}
 	}
 }
