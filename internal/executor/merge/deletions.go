@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -26,7 +27,9 @@ func (m *Merger) ResolveDeletions(ctx context.Context, decision pb.Deletions, mo
 			(!m.Optional.IsRegenerable(entry) || m.Optional.IsRequired(entry.Path) || isRequiredUpstream[entry.Path])
 	}
 	if m.hasChoices {
-		m.resolveDroppedSides(decision, isContent)
+		if err := m.resolveDroppedSides(ctx, decision, isContent); err != nil {
+			return err
+		}
 	}
 	m.resolveLostContent(decision, moves, isContent)
 	return nil
@@ -94,8 +97,8 @@ func (m *Merger) resolveLostContent(decision pb.Deletions, moves changeset.Moves
 	}
 }
 
-// resolveDroppedSides is for choices. Content that one dropped may be the only copy of a file that its side edited and deleted.
-func (m *Merger) resolveDroppedSides(decision pb.Deletions, isContent func(manifest.Entry) bool) {
+// resolveDroppedSides is for choices. Content that one dropped may be the only copy of a file that its side edited, and then deleted or overwrote.
+func (m *Merger) resolveDroppedSides(ctx context.Context, decision pb.Deletions, isContent func(manifest.Entry) bool) error {
 	result, isInResult := m.Head.Apply(m.ListEntries()), map[contentKey]bool{}
 	for before, after := range manifest.Diff(m.Saved, result) {
 		if key := getContentKey(after); key != getContentKey(before) {
@@ -103,15 +106,19 @@ func (m *Merger) resolveDroppedSides(decision pb.Deletions, isContent func(manif
 		}
 	}
 	isLost := func(entry manifest.Entry) bool { return !isInResult[getContentKey(entry)] && isContent(entry) }
-	for _, sides := range [][2]manifest.Tree{{m.Own, m.Head}, {m.Head, m.Own}} {
+	for index, sides := range [][2]manifest.Tree{{m.Own, m.Head}, {m.Head, m.Own}} {
 		tree, other := sides[0], sides[1]
 		var droppedPath string
 		var deletedPaths []string
+		search := rotationSearch{saved: m.Saved, side: tree, readSaved: m.ReadSaved, readSide: []FileReader{m.ReadOwn, m.readTheirs}[index]}
 		for before, after := range manifest.Diff(m.Saved, tree) {
 			path := after.Path
 			_, isMerged := m.Merged[path]
 			if !isMerged && getContentKey(after) != getContentKey(before) && !result.Get(path).HasSameContent(after) && isLost(after) {
-				droppedPath = path
+				droppedPath, search.droppedPaths = path, append(search.droppedPaths, path)
+			} else if after.Kind == manifest.File && before.Kind == manifest.File && !slices.Equal(before.Chunks, after.Chunks) &&
+				before.HasSameContent(other.Get(path)) && result.Get(path).HasSameContent(after) && isLost(before) {
+				search.overwrittenPaths = append(search.overwrittenPaths, path)
 			}
 			if after.Kind != before.Kind && result.Get(path).Kind != before.Kind && before.HasSameContent(other.Get(path)) && isLost(before) {
 				deletedPaths = append(deletedPaths, path)
@@ -126,7 +133,22 @@ func (m *Merger) resolveDroppedSides(decision pb.Deletions, isContent func(manif
 				m.Unresolved[path] = "it cannot be restored, because its path or one of its directories is now of another type"
 			}
 		}
+		search.readResult = func(ctx context.Context, path string) ([]byte, error) {
+			if !result.Get(path).HasSameContent(other.Get(path)) {
+				return nil, nil
+			}
+			return readFirstChunk(ctx, []FileReader{m.readTheirs, m.ReadOwn}[index], other.Get(path))
+		}
+		targets, err := search.findTargets(ctx)
+		if err != nil {
+			return err
+		}
+		for path, target := range targets {
+			m.Unresolved[path] = fmt.Sprintf("overwritten by the side whose %q is dropped, which has most of its lines; "+
+				"--deletions restore cannot undo that, so copy %[1]q to another path or change a choice", target)
+		}
 	}
+	return nil
 }
 
 // restoreFile gives the result the entry of tree at path with its directories, and reports whether no other entry is in the way.
