@@ -29,7 +29,20 @@ The last rule made the search for conflicting moves needless. Equal deletions an
 | A gap after any error of `open_by_handle_at` but `ESTALE` | Built first. Ext4 gave `ENOMEM` 14 times in 600 short histories, apparently while it reuses a deleted directory's inode number. Such an event now goes to every record of the file system, which loses nothing and refuses nothing. |
 | In a rebase, count any copy as content that a side has | Built first. A built copy of a source that the run then edited refused the rebase. Only sources and required outputs count. |
 
-Not covered: a file that is converted without a rename, as by `gzip -c a > dist/a.gz; rm a`, and a copy that is edited. Neither can be told from a build beside a deletion.
+Not covered: a copy that is edited or re-encoded without a rename. It cannot be told from a build beside a deletion.
+
+## Archives
+
+`gzip -c a > dist/a.gz; rm a` [lost the file](bugs/converted-file-is-lost.md). Only the last option was built.
+
+| option | result |
+| --- | --- |
+| Save every new output beside a deletion, as stale | It covers any conversion, but neither excluded paths nor a private checkout. Each job that deletes a note would store its whole build. |
+| Count a deleted file that the run has opened | An agent reads each note that it deletes, and the record of reads slows every open. |
+| Match names alone | It misses `tar`, and takes a build's `index.html.gz` for any deleted `index.html`. |
+| **Decode the files that have an archive's extension** | A match is a proof, so no ordinary job is refused, and other outputs are not opened. The name decides only where the content is unknown. |
+
+The standard library and the existing dependencies have no decoder for xz, and an encrypted file has none at all. The budget bounds the cost of a large excluded download.
 
 ## Cost
 

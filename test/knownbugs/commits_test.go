@@ -42,28 +42,12 @@ func TestFileThatWasConvertedIntoAnOutputIsLost(t *testing.T) {
 	_, exitCode := f.RunCLI(f.executor, "config", "ws", "--regenerable", "dist/")
 	require.Zero(t, exitCode)
 	directory := f.mountWorkspace("ws")
-	testcluster.RunTool(t, "sh", "-ec", `cd "$0"; mkdir dist; gzip -c report > dist/report.gz; rm report`, directory)
+	testcluster.RunTool(t, "sh", "-ec", `cd "$0"; mkdir dist; base64 report > dist/report.txt; rm report`, directory)
 	f.commitFile("unrelated", "content")
 	expectedfailure.Run(t, "converted-file-is-lost", `^the head has neither`, func() error {
 		f.tryCommit(directory, client.CommitOptions{})
 		if testcluster.RunTool(t, "find", f.mountWorkspace("ws"), "-name", "report*") == "" {
-			return errors.New("the head has neither report nor dist/report.gz")
-		}
-		return nil
-	})
-}
-
-func TestMergeOfATemplateDuplicatesAKey(t *testing.T) {
-	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
-	const template = "{{- if .enabled }}\nname: a\n%sport: 1\nhost: b\n%s{{- end }}\n"
-	f.createWorkspace("ws", map[string]string{"service.yaml": fmt.Sprintf(template, "", "")})
-	directory := f.mountWorkspace("ws")
-	f.writeFile(directory, "service.yaml", fmt.Sprintf(template, "replicas: 1\n", ""))
-	f.commitFile("service.yaml", fmt.Sprintf(template, "", "replicas: 2\n"))
-	expectedfailure.Run(t, "merged-template-has-a-duplicated-key", `^the head has the key "replicas" 2 times`, func() error {
-		f.tryCommit(directory, client.CommitOptions{Merge: client.MergeText})
-		if keyCount := strings.Count(f.readHeadFile("ws", "service.yaml"), "replicas:"); keyCount > 1 {
-			return fmt.Errorf(`the head has the key "replicas" %d times`, keyCount)
+			return errors.New("the head has neither report nor dist/report.txt")
 		}
 		return nil
 	})

@@ -28,6 +28,24 @@ func TestCopyOfADeletedSourceIsSavedOrRefused(t *testing.T) {
 	})
 }
 
+func TestArchiveOfADeletedSourceIsSavedOrRefused(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		// The last file is no archive, and stands for a format that is not decoded.
+		for name, command := range map[string]string{"x.gz": "gzip -c d/r", "x.tar.gz": "tar -cz d", "r.gpg": "sort -r d/r"} {
+			w := newWorkspace(t, cluster, "mkdir d; seq 100000 > d/r; echo 1 > d/a").setRules(moveRules)
+			start := func(directory string) *run {
+				return w.mount(0, "mkdir build old; echo 1 | gzip | tee build/r.gz > old/r.gz; "+command+" > "+directory+"/"+name+"; rm d/r")
+			}
+			excluded, regenerable := start("old"), start("build")
+			w.change("echo 1 > other")
+			require.Contains(t, excluded.failCommit(plain, client.ErrInvalidArgument).Message, `--save "old/`+name+`"`)
+			regenerable.commit(plain)
+			requireSaved(w, regenerable, command, "build/"+name)
+			require.NotContains(t, w.readHead(), "build/r.gz")
+		}
+	})
+}
+
 func TestFileThatIsConvertedAfterItsMoveRefusesAnOmission(t *testing.T) {
 	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w := newWorkspace(t, cluster, "mkdir d; seq 3 | tee r > d/r").setRules(moveRules)
@@ -89,6 +107,8 @@ func TestChoicesDropNoContentThatBothSidesHave(t *testing.T) {
 		}{
 			{"mv r current", "mv r archive; echo 3 >> current", client.RebaseOptions{Ours: []string{"r"}, Theirs: []string{"current"}}},
 			{"mv r r.1; echo new > r", "echo 3 > r.1", client.RebaseOptions{Theirs: []string{"r.1"}}},
+			{"echo 4 >> r; mv r r.1; echo new > r", "echo 3 > r.1", client.RebaseOptions{Theirs: []string{"r.1"}}},
+			{"echo 3 > r.1", "sed -i 1i4 r; cp r r.1; : > r", client.RebaseOptions{Ours: []string{"r.1"}}},
 			{"mv r build; echo 3 >> build/r", "rm -r build", client.RebaseOptions{Theirs: []string{"build"}}},
 			{"rm -r build", "mv r build; echo 3 >> build/r", client.RebaseOptions{Ours: []string{"build"}}},
 		} {
@@ -98,6 +118,21 @@ func TestChoicesDropNoContentThatBothSidesHave(t *testing.T) {
 			require.Equal(t, []string{"r"}, listConflictPaths(r.failRebase(c.options)), c.own)
 			c.options.Deletions = client.DeletionsKeep
 			r.rebase(c.options)
+		}
+	})
+}
+
+func TestChoiceBesideEditsNeedsNoDeletions(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, scripts := range [][2]string{
+			{"echo new > r; echo own > x", "echo 3 > x"},
+			{"cp r x; echo 4 | tee -a r >> x", "echo 3 > x"},
+			{"mv r x; echo new > r; echo 4 >> x", "cp r x"},
+		} {
+			w := newWorkspace(t, cluster, "seq 300000 > r")
+			r := w.mount(0, scripts[0])
+			w.change(scripts[1])
+			r.rebase(client.RebaseOptions{Theirs: []string{"x"}})
 		}
 	})
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // A missing rename proves nothing: mv copies across file systems, and a run can copy or link a file before it deletes it.
-// So each new or replaced file with the content of a deleted source is a target too.
+// So each new or replaced file with the content of a deleted source is a target too, and so is each such archive (archives.go).
 
 // A contentID stands for the content of a non-empty file. Files that share one are compared before they count as equal.
 type contentID struct {
@@ -51,14 +51,17 @@ func (b Baseline) findCopies(ctx context.Context, capture *snapshot.Capture, has
 	if len(sources) == 0 {
 		return nil, nil
 	}
-	var candidates []manifest.Entry
+	var candidates, archives []manifest.Entry
 	for before, after := range manifest.Diff(b.Tree, capture.Tree) {
-		if sources[getContentID(after)] == nil {
-			continue
-		} else if b.isSavedSource(capture, Change{Before: before, After: after}) {
+		isCopy, isArchive := sources[getContentID(after)] != nil, after.Kind == manifest.File && hasArchiveExtension(after.Path)
+		switch {
+		case !isCopy && !isArchive:
+		case b.isSavedSource(capture, Change{Before: before, After: after}):
 			sources.removeSources(after)
-		} else {
+		case isCopy:
 			candidates = append(candidates, after)
+		case !before.HasSameContent(after):
+			archives = append(archives, after)
 		}
 	}
 	if len(sources) == 0 {
@@ -75,15 +78,29 @@ func (b Baseline) findCopies(ctx context.Context, capture *snapshot.Capture, has
 			candidates = append(candidates, file)
 		}
 	}
-	excluded, err := capture.ListExcludedFiles(ctx, hasSourceSize, pathrules.IsInPackageDirectory)
-	for _, file := range slices.Concat(candidates, excluded) {
-		for _, source := range sources.listOriginals(file) {
-			if !pathrules.IsInPackageDirectory(file.Path) && !IsInGitDirectory(file.Path) {
-				moves = append(moves, renames.Move{Source: source.Path, Target: file.Path})
-			}
+	isCandidate := func(path string, size int64) bool { return isSourceSize[size] || hasArchiveExtension(path) }
+	excluded, err := capture.ListExcludedFiles(ctx, isCandidate, pathrules.IsInPackageDirectory)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range excluded {
+		if hasArchiveExtension(file.Path) {
+			archives = append(archives, file)
+		}
+		if isSourceSize[file.Size] && ctx.Err() == nil {
+			file.Chunks = capture.HashExcludedFile(file)
+			candidates = append(candidates, file)
 		}
 	}
-	return moves, err
+	hasNoCopy := func(file manifest.Entry) bool {
+		return pathrules.IsInPackageDirectory(file.Path) || IsInGitDirectory(file.Path)
+	}
+	for _, file := range slices.DeleteFunc(candidates, hasNoCopy) {
+		for _, source := range sources.listOriginals(file) {
+			moves = append(moves, renames.Move{Source: source.Path, Target: file.Path})
+		}
+	}
+	return append(moves, sources.findArchivedCopies(ctx, capture, slices.DeleteFunc(archives, hasNoCopy))...), ctx.Err()
 }
 
 // listOriginals returns the sources of which file may be a copy. Without chunks, its content is unknown, and its size and time decide.

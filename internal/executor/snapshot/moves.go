@@ -55,12 +55,13 @@ func (c *Capture) ListScannedFiles(isAcceptedSize func(int64) bool) (paths []str
 	return paths
 }
 
-// ListExcludedFiles returns the files with an accepted size that CaptureOptions.Exclude left out, outside the directories that isSkipped accepts.
-// It reads only those. One has no chunks if it cannot be read, or if its data is in an overlay's base.
-func (c *Capture) ListExcludedFiles(ctx context.Context, isAcceptedSize func(int64) bool, isSkipped func(path string) bool) (files []manifest.Entry, _ error) {
+// ListExcludedFiles returns the accepted files that CaptureOptions.Exclude left out, outside the directories that isSkipped accepts. They have no chunks.
+func (c *Capture) ListExcludedFiles(
+	ctx context.Context, isAccepted func(path string, size int64) bool, isSkipped func(path string) bool,
+) (files []manifest.Entry, _ error) {
 	addFile := func(directory int, name, path string) {
 		var stat unix.Stat_t
-		if unix.Fstatat(directory, name, &stat, unix.AT_SYMLINK_NOFOLLOW) == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && isAcceptedSize(stat.Size) {
+		if unix.Fstatat(directory, name, &stat, unix.AT_SYMLINK_NOFOLLOW) == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && isAccepted(path, stat.Size) {
 			files = append(files, manifest.Entry{Path: path, Kind: manifest.File, Size: stat.Size, ModifiedNanos: convertToNanos(stat.Mtim)})
 		}
 	}
@@ -86,26 +87,24 @@ func (c *Capture) ListExcludedFiles(ctx context.Context, isAcceptedSize func(int
 			return nil, err
 		}
 	}
-	for index := 0; index < len(files) && ctx.Err() == nil; index++ {
-		files[index].Chunks = c.hashExcludedFile(files[index])
-	}
 	return files, ctx.Err()
 }
 
-// hashExcludedFile returns the chunks of entry, or nil.
-func (c *Capture) hashExcludedFile(entry manifest.Entry) (hashes []chunk.Hash) {
-	c.inspectFile(entry.Path, func(file *os.File, _ *unix.Stat_t) {
-		if _, err := unix.Fgetxattr(int(file.Fd()), "trusted.overlay.metacopy", nil); c.scanner.IsUpper && err == nil {
-			return
+// InspectExcludedFile calls inspect with the content of the file at path, unless it cannot be opened or its data is in an overlay's base.
+func (c *Capture) InspectExcludedFile(path string, inspect func(io.ReaderAt)) {
+	c.inspectFile(path, func(file *os.File, _ *unix.Stat_t) {
+		if _, err := unix.Fgetxattr(int(file.Fd()), "trusted.overlay.metacopy", nil); !c.scanner.IsUpper || err != nil {
+			inspect(file)
 		}
-		buffer := make([]byte, min(entry.Size, chunk.MaxSize))
-		for remainingBytes := entry.Size; remainingBytes > 0; remainingBytes -= chunk.MaxSize {
-			data := buffer[:min(remainingBytes, chunk.MaxSize)]
-			if _, err := io.ReadFull(file, data); err != nil {
-				hashes = nil
-				return
-			}
-			hashes = append(hashes, chunk.ComputeHash(data))
+	})
+}
+
+// HashExcludedFile returns the chunks of entry, a result of ListExcludedFiles, or nil if InspectExcludedFile cannot read it.
+func (c *Capture) HashExcludedFile(entry manifest.Entry) (hashes []chunk.Hash) {
+	c.InspectExcludedFile(entry.Path, func(content io.ReaderAt) {
+		splitter := chunk.NewSplitter()
+		if _, err := io.CopyN(splitter, io.NewSectionReader(content, 0, entry.Size), entry.Size); err == nil {
+			hashes = splitter.ListHashes()
 		}
 	})
 	return hashes
