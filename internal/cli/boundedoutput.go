@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -12,6 +13,9 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/platform/cleanuptime"
 )
+
+// atomicWriteBytes is PIPE_BUF. A pipe that poll reports as writable takes that many bytes without blocking.
+const atomicWriteBytes = 4096
 
 // A boundedOutput writes a result or an error, and gives up on a reader that blocks it after --timeout or a termination signal.
 type boundedOutput struct {
@@ -29,8 +33,10 @@ func (o *boundedOutput) Write(data []byte) (int, error) {
 		return 0, newBlockedOutputError(o.ctx)
 	}
 	result, data := make(chan error, 1), slices.Clone(data) // The write can outlive this call.
-	go func() { _, err := o.file.Write(data); result <- err }()
-	for isEnded, isDue := o.ctx.Done(), (<-chan time.Time)(nil); ; {
+	// The first to set isDecided chooses between writing the last part and giving up, so that an output which is reported as incomplete is.
+	var isDecided atomic.Bool
+	go func() { result <- o.writeParts(data, &isDecided) }()
+	for isEnded, isDue, isLastPart := o.ctx.Done(), (<-chan time.Time)(nil), false; ; {
 		select {
 		case err := <-result:
 			if err != nil {
@@ -40,18 +46,45 @@ func (o *boundedOutput) Write(data []byte) (int, error) {
 		case <-isEnded:
 			isEnded, isDue = nil, time.Tick(cleanuptime.LimitWait(o.ctx, blockedOutputTimeout))
 		case <-isDue:
-			if o.isFull() {
+			if o.waitUntilWritable(0) || len(result) > 0 {
+				continue // The write is not blocked, but may not have started yet on a loaded machine.
+			} else if isLastPart || !isDecided.Swap(true) {
 				o.isAbandoned.Store(true)
 				return 0, newBlockedOutputError(o.ctx)
 			}
+			// The last part had room, so it has probably filled the output. It blocks only if another process has taken that room.
+			isLastPart, isDue = true, time.Tick(blockedOutputTimeout)
 		}
 	}
 }
 
-// isFull tells a blocked write from one that has not started yet on a loaded machine.
-func (o *boundedOutput) isFull() bool {
-	count, err := unix.Poll([]unix.PollFd{{Fd: int32(o.file.Fd()), Events: unix.POLLOUT}}, 0)
-	return count == 0 && err == nil
+// writeParts writes the last part of data once it fits, unless isDecided is set by then.
+func (o *boundedOutput) writeParts(data []byte, isDecided *atomic.Bool) error {
+	if _, hasDeadline := o.ctx.Deadline(); !hasDeadline { // Nothing would end a poll that is more cautious than the write.
+		_, err := o.file.Write(data)
+		return err
+	}
+	lastOffset := max(0, len(data)-atomicWriteBytes)
+	if lastOffset > 0 {
+		if _, err := o.file.Write(data[:lastOffset]); err != nil {
+			return err
+		}
+	}
+	if o.waitUntilWritable(-1); isDecided.Swap(true) {
+		return nil
+	}
+	_, err := o.file.Write(data[lastOffset:])
+	return err
+}
+
+// waitUntilWritable reports whether the output has room or an error within timeoutMillis, which is -1 for no limit.
+func (o *boundedOutput) waitUntilWritable(timeoutMillis int) bool {
+	for {
+		count, err := unix.Poll([]unix.PollFd{{Fd: int32(o.file.Fd()), Events: unix.POLLOUT}}, timeoutMillis)
+		if !errors.Is(err, unix.EINTR) {
+			return count > 0 || err != nil
+		}
+	}
 }
 
 func newBlockedOutputError(ctx context.Context) error {

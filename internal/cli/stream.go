@@ -24,7 +24,7 @@ func (a *app) runStream(ctx context.Context, write func() error) error {
 		case err := <-result:
 			return err
 		case <-ticks:
-			if !a.stdout.isFull() {
+			if a.stdout.waitUntilWritable(0) {
 				continue
 			}
 		case <-isLate:
