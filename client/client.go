@@ -51,8 +51,9 @@ type Client struct {
 	// failedFinalCalls maps a mount's directory to its failed finalCall, until its next commit, rebase, checkpoint or unmount.
 	failedFinalCalls sync.Map
 	// knownFields has the fields that the server has confirmed to checkFields.
-	knownFields sync.Map
-	isGateway   bool
+	knownFields   sync.Map
+	failedUploads failedUploads
+	isGateway     bool
 }
 
 // Close closes the idle connections. Mounts are not affected.
@@ -248,6 +249,7 @@ func (c *Client) classifyError(err error, sent bool, lostReplyCode Code) *Error 
 		return &Error{
 			Code: Code(remote.Code), Message: remote.Message, Conflicts: convertAll(remote.Conflicts, convertConflict),
 			CommittedGeneration: remote.CommittedGeneration, needsAcknowledgement: remote.NeedsAcknowledgement, concernsEarlierRequest: remote.ConcernsEarlierRequest,
+			unkeyedGeneration: remote.UnkeyedGeneration,
 		}
 	}
 	code := connect.CodeOf(err)

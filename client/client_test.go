@@ -81,20 +81,21 @@ func (f *fakeExecutor) Unmount(_ context.Context, request *pb.UnmountRequest) (*
 const maxRequestBytes = 1 << 16
 
 // startExecutor serves on a path that is too long for sockaddr_un.
-func startExecutor(t *testing.T, executor pbconnect.ExecutorServiceHandler) (*Client, *http.Server) {
+func startExecutor(t *testing.T, executor pbconnect.ExecutorServiceHandler, options ...connect.HandlerOption) (*Client, *http.Server) {
 	directory := filepath.Join(t.TempDir(), strings.Repeat("d", 120))
 	require.NoError(t, os.Mkdir(directory, 0o700))
 	socketPath := filepath.Join(directory, "socket")
-	return New(socketPath), serveExecutor(t, executor, socketPath)
+	return New(socketPath), serveExecutor(t, executor, socketPath, options...)
 }
 
-func serveExecutor(t *testing.T, executor pbconnect.ExecutorServiceHandler, socketPath string) *http.Server {
+func serveExecutor(t *testing.T, executor pbconnect.ExecutorServiceHandler, socketPath string, options ...connect.HandlerOption) *http.Server {
 	path, release, err := socketpath.Shorten(socketPath)
 	require.NoError(t, err)
 	t.Cleanup(release)
 	listener, err := net.Listen("unix", path)
 	require.NoError(t, err)
-	_, handler := pbconnect.NewExecutorServiceHandler(executor, apierror.WithInterceptor(), connect.WithReadMaxBytes(maxRequestBytes))
+	_, handler := pbconnect.NewExecutorServiceHandler(executor,
+		apierror.WithInterceptor(), connect.WithReadMaxBytes(maxRequestBytes), connect.WithHandlerOptions(options...))
 	server := &http.Server{Handler: handler}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { server.Close() })

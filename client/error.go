@@ -53,8 +53,9 @@ type Error struct {
 	// CommittedGeneration is 0, unless Commit found an earlier commit that was applied, and whose result no caller had received.
 	CommittedGeneration uint64
 	cause               error
-	// These two are as in pb.Error.
+	// These three are as in pb.Error.
 	needsAcknowledgement, concernsEarlierRequest bool
+	unkeyedGeneration                            uint64
 }
 
 func (e *Error) Error() string { return e.Message }

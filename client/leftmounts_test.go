@@ -2,11 +2,14 @@ package client
 
 import (
 	"context"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,4 +56,42 @@ func TestCanceledRunNamesARemainingMountOnce(t *testing.T) {
 		require.ErrorIs(t, err, ErrUnavailable)
 		require.Equal(t, expectedCount, strings.Count(err.Error(), "is left in place"), err)
 	}
+}
+
+// lateUnmountExecutor loses the response of its first Unmount, and answers later ones with repeatErr. Renew fails with renewErr.
+type lateUnmountExecutor struct {
+	fakeExecutor
+	renewErr, repeatErr error
+	hasUnmount          atomic.Bool
+}
+
+func (f *lateUnmountExecutor) Unmount(context.Context, *pb.UnmountRequest) (*pb.UnmountResponse, error) {
+	if !f.hasUnmount.Swap(true) {
+		panic(http.ErrAbortHandler)
+	}
+	return &pb.UnmountResponse{}, f.repeatErr
+}
+
+func (f *lateUnmountExecutor) Renew(context.Context, *pb.RenewRequest) (*pb.MountInfo, error) {
+	return &pb.MountInfo{}, f.renewErr
+}
+
+func TestRunPromisesNoMountWhoseUnmountIsPending(t *testing.T) {
+	failRun := func(renewErr, repeatErr error) RunResult {
+		client, _ := startExecutor(t, &lateUnmountExecutor{fakeExecutor: fakeExecutor{hasChanges: map[string]bool{}}, renewErr: renewErr, repeatErr: repeatErr})
+		result, err := client.Run(t.Context(), "ws", RunOptions{ScratchDirectory: t.TempDir()}, func(context.Context, Mount) error { return io.EOF })
+		require.ErrorIs(t, err, io.EOF)
+		return result
+	}
+	result := failRun(apierror.New(apierror.Unavailable, "injected failure of Renew"), nil)
+	require.NotEmpty(t, result.KeptPath)
+	require.NotZero(t, result.KeptUntil)
+	require.False(t, result.KeptUntil.After(time.Now()), "the mount can end at once")
+
+	result = failRun(nil, nil)
+	require.Empty(t, result.KeptPath, "the removal of the TTL has overtaken the unmount")
+
+	result = failRun(nil, apierror.New(apierror.UncommittedChanges, "injected rejection"))
+	require.NotEmpty(t, result.KeptPath)
+	require.Zero(t, result.KeptUntil)
 }

@@ -84,6 +84,10 @@ func nameKeptMount(err error, path string) error {
 	if strings.Contains(err.Error(), suffix) {
 		return err
 	}
+	return appendToMessage(err, suffix)
+}
+
+func appendToMessage(err error, suffix string) error {
 	named := fmt.Errorf("%w%s", err, suffix)
 	if original, ok := errors.AsType[*Error](err); ok {
 		return &Error{Code: original.Code, Message: named.Error(), Conflicts: original.Conflicts, CommittedGeneration: original.CommittedGeneration, cause: named}

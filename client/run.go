@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"os"
@@ -94,7 +95,8 @@ type RunResult struct {
 	Checkpoint string `json:"checkpoint,omitempty"`
 	// KeptPath is the mount that was left in place because it may hold unsaved work, or "".
 	KeptPath string `json:"kept_path"`
-	// KeptUntil is zero if the executor has confirmed that KeptPath has no TTL. Otherwise that mount can expire from this time on.
+	// KeptUntil is zero if the executor has confirmed that KeptPath has no TTL. Otherwise that mount can end from this time on.
+	// It has passed already if the mount's unmount got no response: the executor then removes the mount unless it has unsaved work.
 	KeptUntil time.Time `json:"kept_until,omitzero"`
 	// LeftPaths are the other mounts that stay: those that could not be removed, and that of a rerun whose work failed.
 	// They keep their TTL, and the run's error names them too.
@@ -120,7 +122,7 @@ func NewRunResult() RunResult {
 // After a conflict it waits for a reservation on the conflicting paths and calls work again on a new
 // snapshot, so that competing runs execute at most twice each. Unsaved work is never discarded,
 // except that of an execution which a later one whose work succeeded, or an earlier commit with the same request ID, superseded.
-// If that commit is known at the start, work is not called.
+// If that commit is known at the start, work is not called. No rerun follows work that has saved a commit without a request ID.
 func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, work func(context.Context, Mount) error) (result RunResult, err error) {
 	result = NewRunResult()
 	if options.Retries > 0 && options.Mount.Checkpoint != "" {
@@ -157,7 +159,10 @@ func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, 
 	options.ScratchDirectory, options.Mount.RequestID, options.Mount.Socket = scratchDirectory, "", ""
 	ctx, stopDetector := c.withStallDetector(ctx)
 	defer stopDetector()
-	r := &run{client: c, workspace: workspace, options: options, result: result, mounts: map[string]Mount{}, stopRenewals: map[string]func() time.Time{}}
+	r := &run{
+		client: c, workspace: workspace, options: options, result: result,
+		mounts: map[string]Mount{}, stopRenewals: map[string]func() time.Time{}, pendingUnmounts: map[string]UnmountOptions{},
+	}
 	if err := r.checkCommitOptions(ctx); err != nil {
 		return r.result, err
 	}
@@ -176,6 +181,10 @@ func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, 
 		r.replaceKeptMount(ctx, path)
 		r.result.Conflicts = append(r.result.Conflicts, conflict.err.Conflicts...)
 		if r.result.Executions > options.Retries {
+			return r.result, conflict.err
+		} else if generation := conflict.err.unkeyedGeneration; generation != 0 {
+			conflict.err.Message = fmt.Sprintf("no rerun follows, because the run has committed generation %d without a request ID, and would commit that again: %s",
+				generation, conflict.err.Message)
 			return r.result, conflict.err
 		}
 		for _, conflict := range conflict.err.Conflicts {
@@ -200,6 +209,8 @@ type run struct {
 	stopRenewals map[string]func() time.Time
 	// mounts has the mount of each execution, by path.
 	mounts map[string]Mount
+	// pendingUnmounts has the unmounts without a response, by path. The executor may still complete them.
+	pendingUnmounts map[string]UnmountOptions
 	// hasWorkFailed says that the last execution is incomplete, so it supersedes no earlier one.
 	hasWorkFailed bool
 }
@@ -432,7 +443,13 @@ func (r *run) unmount(ctx context.Context, path string, options UnmountOptions) 
 	} else {
 		request.UnlessUnreported = r.result.Generation == 0 // The work may have failed without the result of its own commit.
 	}
-	if _, err := mutate(ctx, r.client, r.client.service.Unmount, request); err != nil {
+	_, err := mutate(ctx, r.client, r.client.service.Unmount, request)
+	if failure, _ := errors.AsType[*Error](err); failure != nil && failure.cause == nil { // The executor has responded.
+		delete(r.pendingUnmounts, path)
+	} else if errors.Is(err, ErrOutcomeUnknown) {
+		r.pendingUnmounts[path] = options
+	}
+	if err != nil {
 		if mount, isKnown := r.mounts[path]; !isKnown || !r.client.hasMountEnded(ctx, mount, err) {
 			return err
 		}

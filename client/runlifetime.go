@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"time"
 )
 
 // applyRunDefaults gives the mounts of a run their TTL.
@@ -55,7 +56,10 @@ func (r *run) end(ctx context.Context, err error) error {
 		r.result.BaseGeneration = kept.Generation
 	}
 	if r.result.KeptPath != "" && err != nil && ctx.Err() != nil {
-		return nameKeptMount(err, r.result.KeptPath)
+		err = nameKeptMount(err, r.result.KeptPath)
+		if _, isPending := r.pendingUnmounts[r.result.KeptPath]; isPending {
+			return appendToMessage(err, ", unless the executor completes its unmount")
+		}
 	}
 	return err
 }
@@ -86,18 +90,21 @@ func (r *run) nameMount(ctx context.Context, path string) context.Context {
 	return WithMountID(ctx, r.mounts[path].ID)
 }
 
-// confirmKeptMount removes the TTL of the kept mount. It clears KeptPath if that mount has ended, and sets KeptUntil if the executor does not confirm.
+// confirmKeptMount removes the TTL of the kept mount. It clears KeptPath if that mount has ended, and sets KeptUntil unless the executor confirms that it stays.
 func (r *run) confirmKeptMount(ctx context.Context) {
 	path := r.result.KeptPath
-	stopRenewals, isKnown := r.stopRenewals[path]
-	if !isKnown {
-		return
+	if stopRenewals, isKnown := r.stopRenewals[path]; isKnown {
+		ttlContext, cancel := withCleanupTimeout(r.nameMount(ctx, path))
+		defer cancel()
+		_, err := r.client.SetTTL(ttlContext, path, 0)
+		// That call may have overtaken the unmount. A repeat has the same result.
+		if options, isPending := r.pendingUnmounts[path]; errors.Is(err, ErrNotFound) || err == nil && isPending && r.unmount(ctx, path, options) == nil {
+			r.result.KeptPath = ""
+		} else if err != nil {
+			r.result.KeptUntil = stopRenewals()
+		}
 	}
-	ctx, cancel := withCleanupTimeout(r.nameMount(ctx, path))
-	defer cancel()
-	if _, err := r.client.SetTTL(ctx, path, 0); errors.Is(err, ErrNotFound) {
-		r.result.KeptPath = ""
-	} else if err != nil {
-		r.result.KeptUntil = stopRenewals()
+	if _, isPending := r.pendingUnmounts[r.result.KeptPath]; isPending {
+		r.result.KeptUntil = time.Now().UTC()
 	}
 }

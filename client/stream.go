@@ -69,6 +69,11 @@ func upload[Response any](ctx context.Context, c *Client,
 		var setOffset func(error)
 		parts[index].content, setOffset = trackOffset(parts[index].content)
 		defer func() { setOffset(resultErr) }()
+		if target := getUploadTarget(parts[0], parts[index]); target.path != "" {
+			var endTracking func(error)
+			parts[index].content, endTracking = c.failedUploads.trackRemainder(target, parts[index].content)
+			defer func() { endTracking(resultErr) }()
+		}
 	}
 	response, err := mutate(ctx, c, func(ctx context.Context, message *pb.UploadRequest) (*Response, error) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -94,7 +99,9 @@ func upload[Response any](ctx context.Context, c *Client,
 		}
 		return stream.CloseAndReceive()
 	}, parts[0].message)
-	switch {
+	switch remainder, isRemainder := errors.AsType[remainderError](readErr); {
+	case isRemainder:
+		return nil, remainder.rejection
 	case readErr != nil && ctx.Err() == nil:
 		return nil, newError(ErrInvalidArgument, "read the input: %w", readErr)
 	case !isComplete && errors.Is(err, ErrOutcomeUnknown):

@@ -86,9 +86,10 @@ type Error struct {
 	CommittedGeneration    uint64
 	NeedsAcknowledgement   bool
 	ConcernsEarlierRequest bool
-	// IsWrongCell is as in pb.Error.
-	IsWrongCell bool
-	cause       error
+	// IsWrongCell and UnkeyedGeneration are as in pb.Error.
+	IsWrongCell       bool
+	UnkeyedGeneration uint64
+	cause             error
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -116,7 +117,7 @@ func From(err error) *Error {
 	if coded, ok := errors.AsType[*Error](err); ok {
 		result.Code, result.Conflicts, result.LeaderID = coded.Code, coded.Conflicts, coded.LeaderID
 		result.CommittedGeneration, result.NeedsAcknowledgement = coded.CommittedGeneration, coded.NeedsAcknowledgement
-		result.ConcernsEarlierRequest, result.IsWrongCell = coded.ConcernsEarlierRequest, coded.IsWrongCell
+		result.ConcernsEarlierRequest, result.IsWrongCell, result.UnkeyedGeneration = coded.ConcernsEarlierRequest, coded.IsWrongCell, coded.UnkeyedGeneration
 		return result
 	}
 	switch {
@@ -137,7 +138,7 @@ func ToProto(err error) *pb.Error {
 	return &pb.Error{
 		Code: string(coded.Code), Message: strings.ToValidUTF8(coded.Message, "\uFFFD"), Conflicts: coded.Conflicts, LeaderId: coded.LeaderID,
 		CommittedGeneration: coded.CommittedGeneration, NeedsAcknowledgement: coded.NeedsAcknowledgement, ConcernsEarlierRequest: coded.ConcernsEarlierRequest,
-		IsWrongCell: coded.IsWrongCell,
+		IsWrongCell: coded.IsWrongCell, UnkeyedGeneration: coded.UnkeyedGeneration,
 	}
 }
 
@@ -149,7 +150,7 @@ func FromProto(message *pb.Error) error {
 	return &Error{
 		Code: Code(message.GetCode()), Message: message.GetMessage(), Conflicts: message.GetConflicts(), LeaderID: message.GetLeaderId(),
 		CommittedGeneration: message.GetCommittedGeneration(), NeedsAcknowledgement: message.GetNeedsAcknowledgement(),
-		ConcernsEarlierRequest: message.GetConcernsEarlierRequest(), IsWrongCell: message.GetIsWrongCell(),
+		ConcernsEarlierRequest: message.GetConcernsEarlierRequest(), IsWrongCell: message.GetIsWrongCell(), UnkeyedGeneration: message.GetUnkeyedGeneration(),
 	}
 }
 

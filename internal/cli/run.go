@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -178,7 +179,10 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 	for _, warning := range report.Warnings {
 		fmt.Fprintf(&a.stderr, "snapws: warning: %s\n", escapeText(warning))
 	}
-	if !report.KeptUntil.IsZero() {
+	if !report.KeptUntil.IsZero() && time.Until(report.KeptUntil) <= 0 {
+		fmt.Fprintf(&a.stderr, "snapws: the executor has not confirmed that the mount is kept at %s; it may be gone if it had no unsaved work, "+
+			"and otherwise needs 'snapws renew' with --ttl 0\n", formatPath(report.KeptPath))
+	} else if !report.KeptUntil.IsZero() {
 		fmt.Fprintf(&a.stderr, "snapws: the executor has not confirmed that the mount is kept at %s; it can expire from %s on, unless you run 'snapws renew' "+
 			"on it with --ttl 0\n", formatPath(report.KeptPath), formatTime(report.KeptUntil))
 	} else if report.KeptPath != "" {

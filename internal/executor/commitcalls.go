@@ -47,6 +47,10 @@ func (s *service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Co
 	}
 	defer release()
 	reply := m.awaitAcknowledgement(ctx, request.GetAcknowledgementId(), s.handleCall(ctx, m, commitfsm.Call{Request: request}))
+	if apierror.HasCode(reply.Err, apierror.Conflict) {
+		conflict := apierror.From(reply.Err)
+		conflict.UnkeyedGeneration, reply.Err = m.commitState.GetUnkeyedGeneration(), conflict
+	}
 	return reply.Response, reply.Err
 }
 

@@ -40,7 +40,7 @@ var (
 		CommitState.copy_groups CommitState.last_generation_id RebasedBase.generation_id
 		CommitState.aborted_acknowledgement_id CommitState.is_request_unexecuted OpenRequest.only_acknowledgement_id CommitResponse.fork_id
 		CommitResponse.warnings FileLayout.is_clone
-		CommitState.omits_outputs CommitState.omitted_digest CommitOutcome.changes_digest`)
+		CommitState.omits_outputs CommitState.omitted_digest CommitOutcome.changes_digest CommitState.unkeyed_generation`)
 )
 
 var (

@@ -8,4 +8,4 @@
   No later commit inherits the latter: whoever drops `--save .env` after a refusal must not save it. The clients store a request that has only these options with `BeginCommit`.
 - **Cost:** After a failed `commit --save`, `unmount` needs another commit or `--discard`.
 - **Not covered:** An executor of 6d97976 ignores the run's paths.
-- **Test:** `TestPathsToSaveAreUnsavedWorkAfterAFailure`.
+- **Test:** `TestPathsToSaveAreUnsavedWorkAfterAFailure`, and for Python `test_failed_work_keeps_the_excluded_output_that_the_run_must_save`.

@@ -438,9 +438,11 @@ type Error struct {
 	// Commit: the error only reports the mount's earlier request, and a repeat executes this one.
 	ConcernsEarlierRequest bool `protobuf:"varint,7,opt,name=concerns_earlier_request,json=concernsEarlierRequest,proto3" json:"concerns_earlier_request,omitempty"`
 	// Set with the code unavailable. The cell does not store the namespace, so only another one can answer.
-	IsWrongCell   bool `protobuf:"varint,46,opt,name=is_wrong_cell,json=isWrongCell,proto3" json:"is_wrong_cell,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsWrongCell bool `protobuf:"varint,46,opt,name=is_wrong_cell,json=isWrongCell,proto3" json:"is_wrong_cell,omitempty"`
+	// Commit, with the code conflict: the mount's CommitState.unkeyed_generation. A rerun would make that commit again.
+	UnkeyedGeneration uint64 `protobuf:"varint,47,opt,name=unkeyed_generation,json=unkeyedGeneration,proto3" json:"unkeyed_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -527,6 +529,13 @@ func (x *Error) GetIsWrongCell() bool {
 		return x.IsWrongCell
 	}
 	return false
+}
+
+func (x *Error) GetUnkeyedGeneration() uint64 {
+	if x != nil {
+		return x.UnkeyedGeneration
+	}
+	return 0
 }
 
 // Globs that a workspace adds to the default path rules.
@@ -1136,7 +1145,7 @@ const file_common_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2\x1f.snapws.v1.Conflict.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfa\x02\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x121\n" +
@@ -1145,7 +1154,8 @@ const file_common_proto_rawDesc = "" +
 	"\x14committed_generation\x18\x05 \x01(\x04R\x13committedGeneration\x123\n" +
 	"\x15needs_acknowledgement\x18\x06 \x01(\bR\x14needsAcknowledgement\x128\n" +
 	"\x18concerns_earlier_request\x18\a \x01(\bR\x16concernsEarlierRequest\x12\"\n" +
-	"\ris_wrong_cell\x18. \x01(\bR\visWrongCell\"\xb6\x03\n" +
+	"\ris_wrong_cell\x18. \x01(\bR\visWrongCell\x12-\n" +
+	"\x12unkeyed_generation\x18/ \x01(\x04R\x11unkeyedGeneration\"\xb6\x03\n" +
 	"\tPathRules\x12\x16\n" +
 	"\x06atomic\x18\x01 \x03(\tR\x06atomic\x12 \n" +
 	"\vregenerable\x18\x02 \x03(\tR\vregenerable\x12\x18\n" +

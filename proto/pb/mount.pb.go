@@ -1297,8 +1297,10 @@ type CommitState struct {
 	RequestedOverrides *PathOverrides `protobuf:"bytes,201,opt,name=requested_overrides,json=requestedOverrides,proto3" json:"requested_overrides,omitempty"`
 	// The digest of the omitted files after the last commit of all paths. While the mount still has exactly those, none is the target of a later move.
 	OmittedDigest []byte `protobuf:"bytes,202,opt,name=omitted_digest,json=omittedDigest,proto3" json:"omitted_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The mount's last commit that saved content without a request key, also before a rebase, or 0.
+	UnkeyedGeneration uint64 `protobuf:"varint,203,opt,name=unkeyed_generation,json=unkeyedGeneration,proto3" json:"unkeyed_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CommitState) Reset() {
@@ -1462,6 +1464,13 @@ func (x *CommitState) GetOmittedDigest() []byte {
 		return x.OmittedDigest
 	}
 	return nil
+}
+
+func (x *CommitState) GetUnkeyedGeneration() uint64 {
+	if x != nil {
+		return x.UnkeyedGeneration
+	}
+	return 0
 }
 
 // The run renamed the saved file or link at source to target. An empty path is unknown.
@@ -1853,7 +1862,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x11has_inherited_key\x18\x04 \x01(\bR\x0fhasInheritedKey\x124\n" +
 	"\x16has_unknown_conditions\x18\x05 \x01(\bR\x14hasUnknownConditions\x12?\n" +
 	"\x0equeued_request\x18\a \x01(\v2\x18.snapws.v1.CommitRequestR\rqueuedRequest\x126\n" +
-	"\x17only_acknowledgement_id\x18\b \x01(\tR\x15onlyAcknowledgementIdJ\x04\b\x06\x10\a\"\xef\a\n" +
+	"\x17only_acknowledgement_id\x18\b \x01(\tR\x15onlyAcknowledgementIdJ\x04\b\x06\x10\a\"\x9f\b\n" +
 	"\vCommitState\x12'\n" +
 	"\x0flast_generation\x18\x01 \x01(\x04R\x0elastGeneration\x12\x1d\n" +
 	"\n" +
@@ -1877,7 +1886,8 @@ const file_mount_proto_rawDesc = "" +
 	"\x12last_generation_id\x18x \x01(\fR\x10lastGenerationId\x12$\n" +
 	"\romits_outputs\x18\xc8\x01 \x01(\bR\fomitsOutputs\x12J\n" +
 	"\x13requested_overrides\x18\xc9\x01 \x01(\v2\x18.snapws.v1.PathOverridesR\x12requestedOverrides\x12&\n" +
-	"\x0eomitted_digest\x18\xca\x01 \x01(\fR\romittedDigestJ\x04\b\x1f\x10 J\x04\b\x16\x10\x17\"]\n" +
+	"\x0eomitted_digest\x18\xca\x01 \x01(\fR\romittedDigest\x12.\n" +
+	"\x12unkeyed_generation\x18\xcb\x01 \x01(\x04R\x11unkeyedGenerationJ\x04\b\x1f\x10 J\x04\b\x16\x10\x17\"]\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\fR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\fR\x06target\x12%\n" +

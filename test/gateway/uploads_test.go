@@ -63,7 +63,9 @@ func TestUnsavedUploadCountsAgainstItsToken(t *testing.T) {
 	putContent := func(caller *client.Client, byteCount int64) error {
 		head := getResult(caller.ListFiles(ctx, "acme/a", "", client.ListOptions{}))(t)
 		options := client.PutOptions{BaseGeneration: head.Generation, GenerationID: head.GenerationID}
-		return getError(caller.Put(ctx, "acme/a", "file", io.LimitReader(random, byteCount), options))
+		content := make([]byte, byteCount)
+		getResult(random.Read(content))(t)
+		return getError(caller.Put(ctx, "acme/a", "file", bytes.NewReader(content), options))
 	}
 	c.Create("acme/a", "")
 	for range 2 {

@@ -74,6 +74,45 @@ def test_repeat_of_a_put_refuses_a_consumed_file(client: snapws.Client, workspac
     assert client.list_files(workspace).generation == 2
 
 
+class Wrapper:
+    """Reads two bytes of source at a time, and raises in place of the read after read_count."""
+
+    def __init__(self, source, read_count=-1):
+        self.source, self.read_count = source, read_count
+
+    def read(self, _):
+        if self.read_count == 0:
+            raise KeyboardInterrupt
+        self.read_count -= 1
+        return self.source.read(2)
+
+
+def test_repeat_of_a_put_with_a_new_wrapper_is_rejected(client: snapws.Client, workspace: str) -> None:
+    def put(source, generation, read_count=-1):
+        return client.put(workspace, "file", Wrapper(source, read_count), **get_base(client, workspace, generation))
+
+    put(io.BytesIO(b"other"), 1)
+    source = io.BytesIO(b"content")
+    with pytest.raises(snapws.ConflictError):
+        put(source, 1)
+    for _ in range(2):
+        with pytest.raises(snapws.InvalidArgumentError, match="is empty"):
+            put(source, 2)
+    assert put(io.BytesIO(b"resolved"), 2).generation == 3
+
+    source = io.BytesIO(b"content")
+    with pytest.raises(KeyboardInterrupt):
+        put(source, 3, read_count=1)
+    with pytest.raises(snapws.UnavailableError, match="may be the remainder"):
+        put(source, 3)
+    with pytest.raises(snapws.InvalidArgumentError, match="is empty"):
+        put(source, 3)
+    with pytest.raises(KeyboardInterrupt):
+        put(io.BytesIO(b"content"), 3, read_count=1)
+    assert put(io.BytesIO(b"content"), 3).generation == 4
+    assert put(io.BytesIO(), 4).generation == 5
+
+
 def test_workspace_id_refuses_a_recreated_workspace(client: snapws.Client, socket: str, workspace: str) -> None:
     workspace_id = client.list_files(workspace).workspace_id
     assert client.put(workspace, "file", b"first", **get_base(client, workspace, 1), workspace_id=workspace_id).changed

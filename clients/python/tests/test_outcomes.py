@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import socket as sockets
 import time
+from datetime import UTC, datetime
 
 import pytest
 from generations import get_base
@@ -417,3 +418,27 @@ def test_cancellation_does_not_wait_for_a_silent_executor(client, socket, worksp
         cancellation = asyncio.run(get_cancellation())
     assert time.monotonic() - start < _protocol._CLEANUP_SECONDS
     assert cancellation.kept_path in [mount.path for mount in client.list_mounts()]
+
+
+@pytest.mark.parametrize("is_renewal_answered", [False, True])
+def test_run_promises_no_mount_whose_unmount_is_pending(client, workspace, monkeypatch, is_renewal_answered):
+    run_exchange, failures = _protocol._Exchange.run, {}
+
+    def run(exchange):
+        if error := failures.pop(exchange._call.method, None):
+            raise error  # The request is still in transit.
+        return (yield from run_exchange(exchange))
+
+    def fail_work(_):
+        failures["Unmount"] = snapws.OutcomeUnknownError("no reply")
+        if not is_renewal_answered:
+            failures["Renew"] = snapws.UnavailableError("no reply")
+        raise TimeLimitError
+
+    monkeypatch.setattr(_protocol._Exchange, "run", run)
+    with pytest.raises(TimeLimitError) as failure:
+        client.run(workspace, fail_work)
+    if is_renewal_answered:
+        assert (getattr(failure.value, "kept_path", None), client.list_mounts()) == (None, [])
+    else:
+        assert failure.value.kept_until <= datetime.now(UTC)

@@ -57,6 +57,33 @@ def test_leader_counts_the_conflicts_of_competing_tasks(single_node_socket):
     assert (contended.path, contended.conflict_count) == ("counter", 19)
 
 
+def test_no_rerun_repeats_a_commit_of_its_work(client, workspace):
+    def work(mount):
+        increment_counter(mount)
+        client.commit(mount.path)
+        (mount.path / "state").write_text("own")
+        client.run(workspace, lambda other: (other.path / "state").write_text(other.mount_id))
+
+    with pytest.raises(snapws.ConflictError, match="committed generation 2 without a request ID") as failure:
+        client.run(workspace, work, retries=1)
+    assert (failure.value.kept_path / "state").read_text() == "own"
+    assert read_counter(client, workspace) == 1
+
+
+def test_failed_work_keeps_the_excluded_output_that_the_run_must_save(client, workspace):
+    def work(mount):
+        (mount.path / "dist").mkdir()
+        (mount.path / "dist/model").write_text("only copy")
+        (mount.path / "dist/scratch").write_text("omitted")
+        raise ValueError("injected failure")
+
+    client.update_configuration(workspace, exclude=["dist"])
+    with pytest.raises(ValueError, match="injected failure") as failure:
+        client.run(workspace, work, commit={"save": ["dist"], "omit": ["dist/scratch"]})
+    client.commit(failure.value.kept_path)
+    assert [entry.path for entry in client.list_files(workspace, "dist").entries] == ["dist/model"]
+
+
 def test_last_conflict_keeps_only_the_newest_work(client, workspace):
     def work(mount):
         with client.mount(workspace) as other:

@@ -7,6 +7,7 @@ import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import type { CallOptions, Connection, Service } from "./connection.js";
 import { describeError, SnapwsError } from "./errors.js";
 import { UploadRequestSchema } from "./generated/files_pb.js";
+import type { ReadRecord } from "./remainder.js";
 
 /**
  * A string is sent as UTF-8. A Blob, such as that of fs.openAsBlob, is streamed, and can be sent again.
@@ -20,6 +21,8 @@ export type UploadMessage = MessageInitShape<typeof UploadRequestSchema>;
 export interface UploadPart {
   message: UploadMessage;
   content?: Content;
+  /** It is used only for an iterable. */
+  record?: ReadRecord;
 }
 
 const MESSAGE_BYTES = 256 << 10;
@@ -121,18 +124,28 @@ export async function upload<Response>(
   let isComplete = false;
   let hasEnded = false;
   let inputError: SnapwsError | undefined;
-  async function* readContent(content?: Content): AsyncGenerator<Uint8Array> {
+  async function* readContent(part: UploadPart): AsyncGenerator<Uint8Array> {
+    const record = typeof part.content === "object" && Symbol.asyncIterator in part.content ? part.record : undefined;
     try {
-      yield* splitContent(content);
+      for await (const block of splitContent(part.content)) {
+        record?.addBlock(block);
+        yield block;
+      }
+      inputError = record?.checkRemainder();
     } catch (cause) {
       inputError = new SnapwsError("invalid_argument", `read the input: ${describeError(cause)}`, { cause });
+    }
+    if (record) {
+      record.hasEnded = true;
+    }
+    if (inputError) {
       throw inputError;
     }
   }
   async function* generateMessages(): AsyncGenerator<UploadMessage> {
-    for (const { message, content } of parts) {
-      yield message;
-      for await (const data of readContent(content)) {
+    for (const part of parts) {
+      yield part.message;
+      for await (const data of readContent(part)) {
         yield { data };
       }
     }

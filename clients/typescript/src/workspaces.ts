@@ -13,6 +13,7 @@ import {
 import { SnapwsError } from "./errors.js";
 import { ReplayedChanges } from "./generated/executor_pb.js";
 import { MergeMode } from "./generated/files_pb.js";
+import { FailedUploads } from "./remainder.js";
 import * as results from "./results.js";
 import { type Content, type UploadPart, upload, validateContent } from "./upload.js";
 
@@ -161,6 +162,7 @@ function getLimit(limit: number | undefined): number {
 
 export class WorkspaceClient {
   readonly #connection: Connection;
+  readonly #failedUploads = new FailedUploads();
 
   /** It connects on first use. */
   constructor(options: ConnectionOptions = {}) {
@@ -229,11 +231,14 @@ export class WorkspaceClient {
       generationId: encodeId("base.generationId", options?.base?.generationId),
       ...encodeCommitOptions(options ?? {}),
     };
-    const parts: UploadPart[] = [
-      { message: { request: { case: "commitFiles", value } } },
-      ...changes.map(encodeChange),
-    ];
-    return results.decodeCommit(await upload(this.#connection, (api) => api.commitFiles, parts, options ?? {}));
+    const header: UploadPart = { message: { request: { case: "commitFiles", value } } };
+    const fileParts = changes.map(encodeChange);
+    const paths = changes.map(({ path }) => path);
+    const response = await this.#failedUploads.trackUpload(workspace, paths, (records) => {
+      const parts = [header, ...fileParts.map((part, index) => ({ ...part, record: records[index] }))];
+      return upload(this.#connection, (api) => api.commitFiles, parts, options ?? {});
+    });
+    return results.decodeCommit(response);
   }
 
   /** commitFiles for one write. */

@@ -165,6 +165,32 @@ test("a repeat cannot commit the rest of a stream, and a pipe needs a flag", asy
   );
 });
 
+test("a repeat cannot commit the remainder of a stream through a new wrapper", async () => {
+  const first = await gateway.create("acme/wrappers");
+  const base = await gateway.put("acme/wrappers", "file", "other", { base: first });
+  async function* wrapSource(blocks, controller) {
+    while (blocks.length > 0) {
+      yield blocks.shift();
+      if (controller) {
+        controller.abort();
+        await new Promise(() => {});
+      }
+    }
+  }
+  const put = (blocks, options, controller) =>
+    gateway.put("acme/wrappers", "file", wrapSource(blocks, controller), { ...options, signal: controller?.signal });
+  let source = ["first", "second"];
+  await assert.rejects(put(source, { base: first }), { code: "conflict" });
+  await assert.rejects(put(source, { base }), { code: "invalid_argument", message: /is empty/ });
+  source = ["first", "second"];
+  await assert.rejects(put(source, { base }, new AbortController()));
+  await assert.rejects(put(source, { base }), { code: "unavailable", message: /may be the remainder/ });
+  await assert.rejects(put(source, { base }), { code: "invalid_argument", message: /is empty/ });
+  await assert.rejects(put(["first", "second"], { base }, new AbortController()));
+  const saved = await put(["first", "second"], { base });
+  assert.equal((await put([], { base: saved })).generation, 4);
+});
+
 // An expected failure: journal/bugs/typescript-saves-the-output-of-a-failed-pipe.md. Once put rejects, assert that instead.
 test("known bug: the partial output of a pipe behind a web stream is saved", async () => {
   const base = await gateway.create("acme/hidden-pipe");

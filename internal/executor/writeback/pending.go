@@ -148,6 +148,9 @@ func (l *CommitState) saveAcceptedPaths(result *pb.Result, response *pb.CommitRe
 		response.Generation = result.GetGeneration().GetGeneration()
 		update.State.LastGeneration, update.State.LastIndex = response.Generation, result.GetIndex()
 		update.State.LastGenerationId = ComputeGenerationID(result.GetGeneration())
+		if update.RequestKey == "" && !pending.GetIsTimeOnly() {
+			update.State.UnkeyedGeneration = response.Generation
+		}
 		if pending.GetIsWhole() {
 			update.State.CopyGroups = commitfsm.LeaveCopyGroups(l.GetCopyGroups())
 		}
@@ -161,6 +164,9 @@ func (l *CommitState) saveAcceptedPaths(result *pb.Result, response *pb.CommitRe
 	update.Response = l.addGenerationID(response, result.GetGeneration())
 	return update, nil
 }
+
+// GetUnkeyedGeneration returns pb.CommitState.UnkeyedGeneration.
+func (l *CommitState) GetUnkeyedGeneration() uint64 { return l.state.GetUnkeyedGeneration() }
 
 // savePendingPages saves the paths in the pages of an accepted commit. The commit stays
 // pending meanwhile, so after a crash or a failure this is repeated.

@@ -110,6 +110,7 @@ func (l *CommitState) KeepRequests(previous *CommitState, plan *RebasePlan) erro
 	l.ownLinks = previous.ownLinks
 	state := l.newState()
 	state.LastGenerationBeforeRebase, state.RequestedOverrides = previous.getLastOwnGeneration(), previous.state.GetRequestedOverrides()
+	state.UnkeyedGeneration = previous.GetUnkeyedGeneration()
 	resumedPaths := previous.listResumedPaths(plan, l.savedTree)
 	protocol := previous.protocol.WithDuplicates(previous.rebaseSuperseding(plan.capturedTree, plan.Changes))
 	if protocol.Phase() == commitfsm.Idle && protocol.Duplicates() == nil && !protocol.HasAbortedTicket() &&

@@ -6,13 +6,14 @@ import io
 import os
 import stat
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import BinaryIO, Literal
 
 from . import _operations as operations
-from ._protocol import Call, Message, Operation, StrPath
+from . import _remainder
+from ._protocol import Call, Message, Operation, ReadSettings, StrPath
 from .errors import InvalidArgumentError
 from .results import CommitResult, CreateResult
 
@@ -118,10 +119,13 @@ def read_patch(workspace: str, from_generation: int, to_generation: int, output:
 _consumed_uploads: weakref.WeakValueDictionary[int, BinaryIO] = weakref.WeakValueDictionary()
 
 
-def _send_upload(method: str, request: Message, *parts: Message | BinaryIO) -> Operation[Message]:
+def _send_upload(
+    method: str, request: Message, *parts: Message | BinaryIO, targets: Sequence[tuple[str, str]] = ()
+) -> Operation[Message]:
     """After a failure, rewind each file that can seek, so that a repeat sends the same bytes.
 
-    A repeat with any other file that the failed call has read is refused.
+    A repeat with any other file that the failed call has read is refused, and so is one with its remainder.
+    targets has the workspace and the path that each file is written to.
     """
     files = [part for part in parts if not isinstance(part, dict)]
     if len({id(file) for file in files}) < len(files):
@@ -134,17 +138,36 @@ def _send_upload(method: str, request: Message, *parts: Message | BinaryIO) -> O
             )
     offsets = {id(file): _get_offset(file) for file in files}
     read_ids: set[int] = set()
+    server = (yield ReadSettings()).describe_server()
+    keys = {id(file): (server, *target) for file, target in zip(files, targets, strict=False)}
+    records = {
+        file_id: _remainder.start_record(key, key[-1]) for file_id, key in keys.items() if offsets[file_id] is None
+    }
+
+    def record_read(file: BinaryIO, data: bytes) -> None:
+        if id(file) in records:
+            records[id(file)].add_data(data)
+
     try:
         response: Message = yield Call(
-            method, request, is_mutation=True, upload=parts, before_read=lambda file: read_ids.add(id(file))
+            method,
+            request,
+            is_mutation=True,
+            upload=parts,
+            before_read=lambda file: read_ids.add(id(file)),
+            after_read=record_read,
         )
     except BaseException:
+        for file_id, record in records.items():
+            _remainder.record_failure(keys[file_id], record)
         for file in files:
             if (offset := offsets[id(file)]) is not None:
                 _rewind_upload(file, offset)
             elif id(file) in read_ids:
                 _consumed_uploads[id(file)] = file
         raise
+    for key in keys.values():
+        _remainder.record_success(key)
     return response
 
 
@@ -249,18 +272,20 @@ def commit_files(
     required_paths = operations._encode_paths(require_unchanged)
     files: list[Message] = []
     parts: list[Message | BinaryIO] = []
+    targets: list[tuple[str, str]] = []
     for change in changes:
         files.append(_encode_change(change))
         parts.append({"file": files[-1]})
         if isinstance(change, Write):
             parts.append(_open_content(change.content, accept_pipe=accept_pipe))
+            targets.append((workspace, os.fsdecode(change.path)))
     if len(files) == 1 and files[0].keys() <= {"path", "delete"} and not (merge or required_paths or require_head):
         # An executor of release 53cc2b5 serves this form too.
-        response = yield from _send_upload("Put", {"put": request | files[0]}, *parts[1:])
+        response = yield from _send_upload("Put", {"put": request | files[0]}, *parts[1:], targets=targets)
     else:
         merge_mode = operations._encode_merge(merge)
         request |= {"merge": merge_mode, "requireUnchanged": required_paths, "requireHead": require_head}
-        response = yield from _send_upload("CommitFiles", {"commitFiles": request}, *parts)
+        response = yield from _send_upload("CommitFiles", {"commitFiles": request}, *parts, targets=targets)
     return operations._decode_commit(response)
 
 

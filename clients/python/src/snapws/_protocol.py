@@ -77,6 +77,8 @@ class Call:
     """Set for a call whose request is a stream: message is followed by these messages and the bytes of these files."""
     before_read: Callable[[BinaryIO], object] = lambda _: None
     """Called with a file of upload before each of its reads."""
+    after_read: Callable[[BinaryIO, bytes], object] = lambda *_: None
+    """Called with the result of each of those reads. Its exception ends the call."""
     request_id: str = field(default_factory=lambda: os.urandom(16).hex())
 
 
@@ -452,7 +454,6 @@ class _Exchange:
             data = upload.read(_UPLOAD_BYTES)  # read1 would report EAGAIN as EOF.
         if data is None:
             raise errors.InvalidArgumentError("the input is in non-blocking mode and has no data; nothing was saved")
-        self._check_deadline()
         return data
 
     def _send_request(self, request: bytes) -> Generator[Wait, bool, None]:
@@ -469,7 +470,10 @@ class _Exchange:
                 yield from self._send(request)  # The header precedes the first read, which can take any time.
                 yield from self._wait(is_writing=True)
                 self._call.before_read(part)
-                if (data := (yield from self._read_upload(part))) == b"":
+                data = yield from self._read_upload(part)
+                self._call.after_read(part, data)
+                self._check_deadline()
+                if data == b"":
                     break
                 message = self._encode_message({"data": base64.b64encode(data).decode()})
                 request = self._encode_events(h11.Data(message))
@@ -676,6 +680,7 @@ def decode_error_detail(data: bytes) -> errors.SnapwsError:
     error._is_from_executor = True
     error._needs_acknowledgement = bool(fields.integers.get(6))
     error._concerns_earlier_request = bool(fields.integers.get(7))
+    error._unkeyed_generation = fields.integers.get(47, 0)
     return error
 
 

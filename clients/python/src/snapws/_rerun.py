@@ -76,6 +76,7 @@ def run(
     """Mount workspace, call work, commit unless it raises, and unmount. The timeout bounds each mount and commit.
 
     After a conflict, up to retries times, reserve the conflicting paths and call work on a new snapshot.
+    No rerun follows work that has saved a commit without a request_id.
     Unsaved work is discarded only when a later execution, whose work has returned, supersedes it.
     An earlier commit with the same request_id supersedes it too. If that is known at the start, work is not called.
     An exception names the mount that is kept. Its committed_generation is never that of a commit inside work.
@@ -221,6 +222,12 @@ class _Run:
             yield Shielded(self._end_failed_execution(mount, path, error if self._is_work_complete else None), error)
             if is_last or not self._is_work_complete or not isinstance(error, errors.ConflictError):
                 raise
+            if error._unkeyed_generation:
+                error.args = (
+                    f"no rerun follows, because the run has committed generation {error._unkeyed_generation} "
+                    f"without a request ID, and would commit that again: {error}",
+                )
+                raise
             self._refusal_count += 1
             self._conflicts += error.conflicts
             self._contended_paths.update(conflict.path for conflict in error.conflicts)
@@ -249,7 +256,9 @@ class _Run:
     def _end_saved_execution(self, path: Path, commit: CommitResult) -> Operation[None]:
         self._committed_generation = commit.generation if commit.changed else 0
         is_superseded = commit.replayed and bool(self._commit_options.get("request_id"))
-        failure = yield from _try_unmount(path, discard=is_superseded or self._is_checkpoint_copy or self._proposes)
+        failure = yield from self._try_unmount(
+            path, discard=is_superseded or self._is_checkpoint_copy or self._proposes
+        )
         yield from self._replace_kept_mount(path if failure else None)
         yield from self._confirm_kept_mount()
 
@@ -274,7 +283,7 @@ class _Run:
         self._is_outcome_unknown = is_interrupted or isinstance(commit_error, errors.OutcomeUnknownError)
         if self._is_outcome_unknown or isinstance(commit_error, errors.ConflictError):
             yield from self._replace_kept_mount(path)
-        elif (yield from _try_unmount(path, discard=self._is_checkpoint_copy)):
+        elif (yield from self._try_unmount(path, discard=self._is_checkpoint_copy)):
             if self._is_work_complete:
                 yield from self._replace_kept_mount(path)
             else:
@@ -302,9 +311,9 @@ class _Run:
 
     def _discard_mounts(self, error: BaseException) -> Operation[None]:
         for path in self._left_paths.copy():
-            if not (yield from _try_unmount(path, discard=True)):
+            if not (yield from self._try_unmount(path, discard=True)):
                 self._left_paths.remove(path)
-        if self.kept_path and not (yield from _try_unmount(self.kept_path, discard=True)):
+        if self.kept_path and not (yield from self._try_unmount(self.kept_path, discard=True)):
             self.kept_path = None
             if self._is_work_complete and isinstance(error, errors.SnapwsError):
                 cause = re.sub(_RETENTION_ADVICE, "", str(error))
@@ -340,7 +349,7 @@ class _Run:
             return (yield from _restart_timeout(mount))
         except errors.OutcomeUnknownError as error:
             # The work has not started, so no commit is in doubt.
-            if (yield from _try_unmount(path)):
+            if (yield from self._try_unmount(path)):
                 self._add_left_mount(path)
             raise errors.UnavailableError(f"mount {str(path)!r}: {error}") from error
 
@@ -390,14 +399,15 @@ class _Run:
 
     def _replace_kept_mount(self, path: Path | None) -> Operation[None]:
         superseded, self.kept_path = self.kept_path, path
-        if superseded and (yield from _try_unmount(superseded, discard=True)):
+        if superseded and (yield from self._try_unmount(superseded, discard=True)):
             self._left_paths.append(superseded)
 
-
-def _try_unmount(path: Path, *, discard: bool = False) -> Operation[errors.SnapwsError | None]:
-    """Return why a mount may remain at path, or None."""
-    try:
-        yield from _restart_timeout(operations.end_own_mount(path, discard=discard))
-    except errors.SnapwsError as error:
-        return error
-    return None
+    def _try_unmount(self, path: Path, *, discard: bool = False) -> Operation[errors.SnapwsError | None]:
+        """Return why a mount may remain at path, or None."""
+        try:
+            yield from _restart_timeout(operations.end_own_mount(path, discard=discard))
+        except errors.SnapwsError as error:
+            if scope := self.scopes.get(path):
+                scope.record_failed_unmount(error, discard=discard)
+            return error
+        return None

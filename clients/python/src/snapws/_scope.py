@@ -56,6 +56,8 @@ class Scope:
         """The earliest time at which the mount can expire, or None once the executor has confirmed that it cannot."""
         self._process_id = os.getpid()
         self._is_unmounted = False
+        self._pending_discard: bool | None = None
+        """The argument of an unmount without a response, which the executor may still complete."""
         self._is_stopped = threading.Event()
         self._hold = contextlib.ExitStack()
 
@@ -91,15 +93,30 @@ class Scope:
         self.kept_until = start + ttl if ttl else None
         return ttl
 
+    def record_failed_unmount(self, error: errors.SnapwsError, *, discard: bool) -> None:
+        if error._is_from_executor:
+            self._pending_discard = None
+        elif isinstance(error, errors.OutcomeUnknownError):
+            self._pending_discard = discard
+
     def confirm_kept(self) -> Operation[tuple[bool, datetime | None]]:
-        """Remove the TTL. Return whether the mount may exist, and when it can expire if the executor did not answer."""
+        """Remove the TTL. Return whether the mount may exist, and when it can end if the executor did not answer."""
         try:
             yield from self._send_renewal(timedelta(0))
         except errors.NotFoundError:
             return False, None
         except errors.SnapwsError:
-            return True, self.kept_until
-        return True, None
+            pass
+        else:
+            # That call may have overtaken the unmount. A repeat has the same result.
+            if (discard := self._pending_discard) is not None:
+                try:
+                    yield from operations.end_own_mount(self.info.path, mount_id=self.info.mount_id, discard=discard)
+                except errors.SnapwsError as error:
+                    self.record_failed_unmount(error, discard=discard)
+                else:
+                    return False, None
+        return True, self.kept_until if self._pending_discard is None else datetime.now(UTC)
 
     def enter(self, *, needs_ttl: bool) -> Operation[None]:
         """Start a with block. needs_ttl gives a mount without one the default TTL."""
@@ -141,7 +158,12 @@ class Scope:
             yield from operations.end_own_mount(path, mount_id=self.info.mount_id)
         except errors.SnapwsError as error:
             if not isinstance(error, errors.OutcomeUnknownError) or (yield from operations.may_be_mounted(self.info)):
-                _, kept_until = yield from self.confirm_kept()
+                self.record_failed_unmount(error, discard=False)
+                is_pending = self._pending_discard is not None
+                may_exist, kept_until = yield from self.confirm_kept()
+                if is_pending and not may_exist:
+                    self._is_unmounted = True
+                    return
                 errors.note_kept_mount(pending_error or error, path)
                 errors.note_expiry(pending_error or error, kept_until)
                 if pending_error is None:

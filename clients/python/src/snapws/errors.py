@@ -22,6 +22,7 @@ class SnapwsError(Exception):
     _is_from_executor: bool = False
     _needs_acknowledgement: bool = False
     _concerns_earlier_request: bool = False
+    _unkeyed_generation: int = 0
 
 
 class NotFoundError(SnapwsError):
