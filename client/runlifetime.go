@@ -90,7 +90,7 @@ func (r *run) nameMount(ctx context.Context, path string) context.Context {
 	return WithMountID(ctx, r.mounts[path].ID)
 }
 
-// confirmKeptMount removes the TTL of the kept mount. It clears KeptPath if that mount has ended, and sets KeptUntil unless the executor confirms that it stays.
+// confirmKeptMount removes the TTL of the kept mount. It clears KeptPath if that mount has ended, and sets KeptUntil if it is not known to stay.
 func (r *run) confirmKeptMount(ctx context.Context) {
 	path := r.result.KeptPath
 	if stopRenewals, isKnown := r.stopRenewals[path]; isKnown {

@@ -119,9 +119,10 @@ func parseJSONTemplate(content []byte, defects defectCounts) error {
 // cutQuotedText splits content, which follows an opening quote, at the closing quote or the end of the line.
 func cutQuotedText(content []byte) (text, rest []byte) {
 	for index := 0; index < len(content); index++ {
-		if content[index] == '"' || content[index] == '\n' {
+		switch content[index] {
+		case '"', '\n':
 			return content[:index], content[index+1:]
-		} else if content[index] == '\\' {
+		case '\\':
 			index++
 		}
 	}
