@@ -15,6 +15,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/cache"
 	"github.com/quillfern/snapws/internal/executor/peer"
 	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/progress"
 )
 
@@ -128,6 +129,10 @@ func (o *operation) planDownloads(refs []chunk.Ref, running []*download) (joined
 	}
 	d.isOnDemand = o.request.OnDemand && d.totalBytes >= cache.MinPlannedBytes/2
 	d.planBatches()
+	d.getTree = func() manifest.Tree {
+		tree, _ := d.workspace.GetTree(d.key) // With the empty tree, all batches are one region.
+		return tree
+	}
 	d.ctx, d.cancel = context.WithCancel(o.fetcher.ctx)
 	d.getPositions = sync.OnceValue(func() *chunk.Map[int32] {
 		positions := &chunk.Map[int32]{}

@@ -43,11 +43,18 @@ type readPattern struct {
 	missTime, sequentialTime time.Time
 }
 
-// isScanning reports whether runs are reading so much that the whole download is urgent.
+// isScanning reports whether runs are reading most of the files in some part of the download.
 func (d *download) isScanning() bool {
-	isSequential := d.score >= scanScore && time.Since(d.sequentialTime) < patternTimeout
-	missesOften := len(d.streakLengths) >= scanMissCount+missesPerMount*int(d.waiterCount.Load()-1) && time.Since(d.missTime) < patternTimeout
-	return isSequential || missesOften
+	return d.score >= scanScore && time.Since(d.sequentialTime) < patternTimeout || d.missesOften()
+}
+
+func (d *download) missesOften() bool {
+	return len(d.streakLengths) >= scanMissCount+missesPerMount*int(d.waiterCount.Load()-1) && time.Since(d.missTime) < patternTimeout
+}
+
+// isScanningAll reports whether a scan has entered so much of the download that all of it is urgent.
+func (d *download) isScanningAll() bool {
+	return d.isScanning() && d.enteredCount*wholeScanDivisor >= len(d.batches)
 }
 
 // recordMiss moves what follows a sequential reader to the front of the queue, and reports whether the miss is one's. The caller holds the mutex.
@@ -72,6 +79,8 @@ func (d *download) recordMiss(positions []int32) (isSequential bool) {
 		d.readAhead(first, min(2*d.batches[index-1].window, maxWindow))
 	case length >= minStreakLength+bits.Len(uint(d.waiterCount.Load()/4)) || length >= minStreakLength && d.isWithinFile(first):
 		d.readAhead(first, minWindow)
+	case d.missesOften() && !d.hasEnteredRegion(index): // A reader in random order.
+		d.prioritizeAround(index)
 	default:
 		return false
 	}
@@ -89,8 +98,13 @@ func (d *download) hasClaimedPair(position int32) bool {
 // That goes for both directions: a walker with a stack of directories, such as ripgrep's, takes them in reverse order.
 // The distances from earlier misses grow, because their readers have moved on.
 func (d *download) prioritizeAround(index int) {
+	d.recordScanMiss(index)
 	for other, b := range d.batches {
-		b.priority = min(b.priority+1, max(other-index, index-other+1))
+		priority := max(other-index, index-other+1)
+		if priority > scanRadius && !d.regions[other].isEntered() {
+			priority += beyondScanPriority
+		}
+		b.priority = min(b.priority+1, priority)
 	}
 }
 

@@ -160,6 +160,7 @@ type schedule struct {
 	sources
 	locator
 	readPattern
+	scanRegions
 
 	wakeup chan struct{}
 	tasks  sync.WaitGroup
@@ -229,12 +230,14 @@ func (d *download) startRequests() (isPaused bool) {
 		slices.SortStableFunc(d.queue, func(a, b *batch) int { return cmp.Compare(a.priority, b.priority) })
 		d.isSorted = true
 	}
-	isUrgent, usesAllSources := d.isAwaited() || d.isScanning(), d.usesAllSources()
+	isScanning, usesAllSources := d.isScanning(), d.usesAllSources()
+	// Relays have their own order, so a scan that may depend on them needs all batches.
+	isUrgent := d.isAwaited() || d.isScanningAll() || isScanning && !usesAllSources
 	for _, b := range d.queue[:min(len(d.queue), lookaheadCount)] {
 		if len(d.requests) >= maxRequestCount {
 			break
 		}
-		r := &request{batch: b, isUrgent: isUrgent || b.window > 0 || b.isHinted}
+		r := &request{batch: b, isUrgent: isUrgent || b.window > 0 || b.isHinted || isScanning && b.priority < beyondScanPriority}
 		if s := &d.workspace.fetcher.scheduler; !r.isUrgent && !s.admitsBackground() && (len(d.requests) > 0 || !s.admitsTrickle(d.startTime)) {
 			isPaused = true
 			break

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/executor/cache"
 	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 func TestAwaitedDownloadStripesOverPeersAndStorage(t *testing.T) {
@@ -42,6 +43,7 @@ func newIdleDownload(chunkCount, chunkSize int) *download {
 	}
 	d.planBatches()
 	d.waiterCount.Store(1)
+	d.getTree = func() manifest.Tree { return manifest.Tree{} }
 	return d
 }
 
