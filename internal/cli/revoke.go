@@ -15,6 +15,7 @@ func (a *app) newClusterRevokeCommand() *cobra.Command {
 The name loses access to every cell and to other executors, open connections included,
 and its mounts no longer pin their generations. A certificate that is issued for the
 name later is revoked too. For a storage node use cluster remove, which revokes it.
+It takes effect at once, and succeeds only when every storage node has stored it.
 Use the identity of any storage node.`,
 		"snapws cluster revoke executor-7 --identity-dir /etc/snapws/storage",
 		func(ctx context.Context, _ *identity.Identity, cells *cellclient.Set, arguments []string) error {

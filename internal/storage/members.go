@@ -55,7 +55,7 @@ func (s *service) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 		}
 	}
 	if err == nil && progress.GetWaitingFor() == "" && request.GetName() != "" {
-		err = s.enforceRevocations(ctx, tick)
+		_, err = s.enforceRevocations(ctx, tick) // A survivor of declare-lost that lacks this still lists the member, which must then be named.
 	}
 	return progress, err
 }

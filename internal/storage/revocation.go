@@ -126,38 +126,46 @@ func (s *service) Revoke(ctx context.Context, request *pb.RevokeIdentity) (*pb.R
 	if err := s.checkLeader(); err != nil {
 		return nil, err
 	}
-	if err := s.enforceRevocations(ctx, &pb.Command{Operation: &pb.Command_RevokeIdentity{RevokeIdentity: request}}); err != nil {
+	pendingNames, err := s.enforceRevocations(ctx, &pb.Command{Operation: &pb.Command_RevokeIdentity{RevokeIdentity: request}})
+	if err != nil {
 		return nil, err
 	}
 	time.Sleep(storageclient.RevocationDelay)
-	return &pb.RevokeResponse{}, nil
+	return &pb.RevokeResponse{PendingMembers: pendingNames}, nil
 }
 
-// enforceRevocations applies operation, and waits until the members that run enforce every revocation up to it.
-func (s *service) enforceRevocations(ctx context.Context, operation *pb.Command) error {
+// enforceRevocations applies operation, and waits until the members that run enforce every revocation up to it. It returns the names of the others.
+// A member applies only entries that it has synced.
+func (s *service) enforceRevocations(ctx context.Context, operation *pb.Command) (pendingNames []string, _ error) {
 	for isDue := true; isDue; {
 		result, err := s.appendOwnCommand(ctx, operation)
 		if err != nil {
-			return err
+			return nil, err
 		} else if result.GetError() != nil {
-			return apierror.FromProto(result.GetError())
+			return nil, apierror.FromProto(result.GetError())
 		}
 		isDue = result.GetInProgress()
 	}
 	list, err := s.readRevocations(math.MaxUint64)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
+	members := s.replica.GetMembership().GetMembers()
+	pendingNames = make([]string, len(members))
 	var polls sync.WaitGroup
-	for _, member := range s.replica.GetMembership().GetMembers() {
+	for index, member := range members {
 		polls.Go(func() {
-			for status, err := s.pollMember(ctx, member); err == nil && status.GetRevocationIndex() < list.index; status, err = s.pollMember(ctx, member) {
+			status, err := s.pollMember(ctx, member)
+			for ; err == nil && status.GetRevocationIndex() < list.index; status, err = s.pollMember(ctx, member) {
 				time.Sleep(revocationPollInterval / 4)
+			}
+			if err != nil {
+				pendingNames[index] = member.GetName()
 			}
 		})
 	}
 	polls.Wait()
-	return nil
+	return slices.DeleteFunc(pendingNames, func(name string) bool { return name == "" }), nil
 }

@@ -1,6 +1,6 @@
 # A restore under the same CA undid revocations
 
-**Status.** Fixed for a restore. After `declare-lost`, and for certificates of another issuer, the operator still repeats revocations.
+**Status.** Fixed for a restore. For [certificates of another issuer](override-undoes-a-revocation.md), the operator still repeats revocations.
 
 **Found by** an independent tester (a model).
 

@@ -2909,9 +2909,11 @@ func (x *RemoveMemberRequest) GetName() string {
 }
 
 type RevokeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The members that have not stored the revocation. Any one member can be the only survivor of declare-lost.
+	PendingMembers []string `protobuf:"bytes,1,rep,name=pending_members,json=pendingMembers,proto3" json:"pending_members,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RevokeResponse) Reset() {
@@ -2942,6 +2944,13 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
 	return file_storage_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *RevokeResponse) GetPendingMembers() []string {
+	if x != nil {
+		return x.PendingMembers
+	}
+	return nil
 }
 
 type MembershipProgress struct {
@@ -3224,8 +3233,9 @@ const file_storage_proto_rawDesc = "" +
 	"\x10AddMemberRequest\x12)\n" +
 	"\x06member\x18\x01 \x01(\v2\x11.snapws.v1.MemberR\x06member\")\n" +
 	"\x13RemoveMemberRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x10\n" +
-	"\x0eRevokeResponse\"l\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"9\n" +
+	"\x0eRevokeResponse\x12'\n" +
+	"\x0fpending_members\x18\x01 \x03(\tR\x0ependingMembers\"l\n" +
 	"\x12MembershipProgress\x125\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x15.snapws.v1.MembershipR\n" +

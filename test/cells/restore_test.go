@@ -201,6 +201,10 @@ func TestBackupOfAnAbandonedHistoryIsRefused(t *testing.T) {
 	f.stopCell(0)
 	_, err := f.Dev.FoundCell(t.Context(), 0, newerLocation, newerName)
 	require.ErrorContains(t, err, `namespace "acme" in cell 0, and it is now in cell 1`)
+
+	f.stopCell(1)
+	_, err = f.Dev.FoundCell(t.Context(), 0, newerLocation, newerName)
+	require.ErrorContains(t, err, "cell 1 may have got one of its namespaces")
 }
 
 func TestOtherCellLearnsTheAddressesOfARestoredCellZero(t *testing.T) {

@@ -3,53 +3,41 @@
 package knownbugs
 
 import (
-	"encoding/json"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestBackupOfAnAbandonedHistoryGivesANamespaceTwoCells(t *testing.T) {
-	f := startFixture(t, testcluster.Config{CellCount: 2})
-	runCLI := func(arguments ...string) string {
-		output, exitCode := f.RunCLI(f.executor, arguments...)
-		require.Zero(t, exitCode, output)
-		return output
-	}
-	location := f.NewDirectory()
-	createBackup := func() string {
-		var summary struct{ Name string }
-		require.NoError(t, json.Unmarshal([]byte(runCLI("backup", "create", location, "--identity-dir", f.ListCell(0)[0].IdentityDirectory, "--json")), &summary))
-		return summary.Name
-	}
+func TestBackupOfAHistoryThatTheOverrideAbandonedGivesANamespaceTwoCells(t *testing.T) {
+	f := startFixture(t, testcluster.Config{CellCount: 2, StorageCount: 3, Backend: testcluster.Copy})
 	createWorkspace := func(cell int) {
-		_, err := f.client.CreateNamespace(t.Context(), "acme", client.NamespaceOptions{Cell: &cell})
-		require.NoError(t, err)
+		testcluster.WaitUntil(t, "cell 0 assigns the namespace", func() bool {
+			_, err := f.client.CreateNamespace(t.Context(), "acme", client.NamespaceOptions{Cell: &cell})
+			return err == nil
+		})
 		f.Create("acme/notes", "")
 	}
-	restoreFirstCell := func(backupName string) {
-		f.ListCell(0)[0].Stop()
-		f.FoundCell(0, location, backupName)
-		membership, err := identity.ReadMembership(f.Dev.GetAuthorityDirectory())
-		require.NoError(t, err)
-		f.executor.Stop()
-		require.NoError(t, identity.WriteMembership(f.executor.IdentityDirectory, membership))
-		f.executor.Start()
-		f.executor.WaitReady()
+	location, survivor := f.NewDirectory(), f.ListCell(0)[0]
+	const metric = "snapws_consensus_applied_index"
+	var appliedIndex float64
+	for _, node := range f.ListCell(0) {
+		appliedIndex = max(appliedIndex, node.ReadMetric(metric))
 	}
-	olderName := createBackup()
+	testcluster.WaitUntil(t, "the survivor knows both cells", func() bool { return survivor.ReadMetric(metric) >= appliedIndex })
+	survivor.Stop()
 	createWorkspace(0)
-	newerName := createBackup()
-	restoreFirstCell(olderName)
+	name := f.createBackup(location, f.ListCell(0)[1])
+	f.DeclareLost()
 	createWorkspace(1)
-	f.ListCell(1)[0].Stop() // The bootstrap would otherwise compare the namespaces.
-	restoreFirstCell(newerName)
+	for _, node := range f.ListCell(1) {
+		node.Stop() // The bootstrap would otherwise compare the namespaces.
+	}
+	f.restoreFirstCell(location, name, f.executor)
 	f.StartAll()
 
 	workspaces, err := f.client.ListWorkspaces(t.Context())

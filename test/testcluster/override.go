@@ -6,12 +6,12 @@ func (c *Cluster) DeclareLost() {
 	c.DeclareLostWithSurvivors(1)
 }
 
-// DeclareLostWithSurvivors is DeclareLost that continues with the first survivorCount storage nodes.
+// DeclareLostWithSurvivors is DeclareLost that continues with the first survivorCount storage nodes of cell 0.
 func (c *Cluster) DeclareLostWithSurvivors(survivorCount int) {
 	c.t.Helper()
 	survivor := c.Storage[0]
 	arguments := []string{"cluster", "declare-lost", "--accept-data-loss", "--identity-dir", survivor.IdentityDirectory}
-	for _, node := range c.Storage[survivorCount:] {
+	for _, node := range c.ListCell(0)[survivorCount:] {
 		node.Kill()
 		node.isLost = true
 		arguments = append(arguments, node.Name)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"github.com/quillfern/snapws/internal/admin/adminclient"
@@ -22,8 +23,9 @@ const namespacePageTimeout = 10 * time.Second
 // liveNamespaces has the cell of each namespace that the running cells know.
 type liveNamespaces map[string]uint32
 
-// readLiveNamespaces asks the other cells than homeIndex, with the node in identityDirectory. It skips those without a leader, since all may be lost.
-func readLiveNamespaces(ctx context.Context, identityDirectory string, homeIndex int) (liveNamespaces, error) {
+// readLiveNamespaces asks the other cells than homeIndex, with the node in identityDirectory.
+// It skips those without a leader, since all may be lost, unless abandoningName is a result of findAbandoningRestore.
+func readLiveNamespaces(ctx context.Context, identityDirectory string, homeIndex int, abandoningName string) (liveNamespaces, error) {
 	if _, err := identity.ReadMembership(identity.GetCellDirectory(identityDirectory, 1)); homeIndex == 0 && errors.Is(err, fs.ErrNotExist) {
 		return liveNamespaces{}, nil // It is the only cell.
 	}
@@ -42,7 +44,11 @@ func readLiveNamespaces(ctx context.Context, identityDirectory string, homeIndex
 		if cell == set.GetHome() {
 			continue
 		}
-		if err := namespaces.addCell(ctx, cell); err != nil {
+		if err := namespaces.addCell(ctx, cell); err != nil && abandoningName != "" {
+			return nil, apierror.New(apierror.Unavailable, "cell %d was restored from backup %q since this one was made, so cell %d may have got one of its namespaces, "+
+				"and cannot be asked (%v): start that cell or, if every cell is being restored from this backup, delete %q",
+				homeIndex, abandoningName, cell.Index, err, filepath.Join(identityDirectory, restoresFileName))
+		} else if err != nil {
 			slog.Warn("cannot compare the backup's namespaces with another cell's; run 'snapws verify' once all cells serve", "cell", cell.Index, "error", err)
 		}
 	}

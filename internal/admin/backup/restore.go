@@ -30,10 +30,15 @@ func Restore(ctx context.Context, store objectstore.Store, dataDirectory, identi
 	if err != nil {
 		return err
 	}
-	if actual, expected := format.GetCell(record.GetClusterId()), format.GetCell(membership.GetClusterId()); actual != expected {
-		return apierror.New(apierror.InvalidArgument, "backup %q is of cell %d, expected cell %d", record.GetName(), actual, expected)
+	cell := format.GetCell(membership.GetClusterId())
+	if actual := format.GetCell(record.GetClusterId()); actual != cell {
+		return apierror.New(apierror.InvalidArgument, "backup %q is of cell %d, expected cell %d", record.GetName(), actual, cell)
 	}
-	namespaces, err := readLiveNamespaces(ctx, identityDirectory, format.GetCell(membership.GetClusterId()))
+	restores, err := ReadRestores(identityDirectory)
+	if err != nil {
+		return err
+	}
+	namespaces, err := readLiveNamespaces(ctx, identityDirectory, cell, findAbandoningRestore(ctx, store, restores, cell, record))
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/quillfern/snapws/internal/admin/backup"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/format"
@@ -60,9 +61,28 @@ func (a *Authority) FoundCell(cell int, members []*pb.Member, backupName string)
 			return err
 		}
 	}
+	if cell < len(a.Cells) {
+		if err := a.recordRestore(cell, backupName); err != nil {
+			return err
+		}
+	}
 	membership.ClusterId = format.NewClusterID(a.ClusterID(), cell)
 	a.Cells = slices.Replace(a.Cells, cell, min(cell+1, len(a.Cells)), membership)
 	return a.saveCell(cell)
+}
+
+// recordRestore notes that a cluster from backupName replaces the one of cell.
+func (a *Authority) recordRestore(cell int, backupName string) (err error) {
+	if a.restores, err = backup.ReadRestores(a.directory); err != nil {
+		return err
+	}
+	replaced := a.Cells[cell]
+	// The replaced cluster has no record if it was the cell's first under this CA, or if an earlier release restored it.
+	if replaced.GetBackupName() != "" && !slices.ContainsFunc(a.restores, func(restore backup.RestoreRecord) bool { return restore.Cell == cell }) {
+		a.restores = append(a.restores, backup.RestoreRecord{Cell: cell, BackupName: replaced.GetBackupName()})
+	}
+	a.restores = append(a.restores, backup.RestoreRecord{Cell: cell, ReplacedID: replaced.GetClusterId(), BackupName: backupName})
+	return backup.WriteRestores(a.directory, a.restores)
 }
 
 // checkAddress refuses the name or address of another cell's node.

@@ -33,7 +33,9 @@ type Authority struct {
 	Cells []*pb.Membership
 	// RevokedNames is set by the FoundCell of a restore. IssueIdentity then gives them to the founders.
 	RevokedNames []string
-	directory    string
+	// restores is set with RevokedNames.
+	restores  []backup.RestoreRecord
+	directory string
 }
 
 // CreateAuthority creates a new cluster's CA in directory. It assigns the founding members' IDs.
@@ -104,6 +106,11 @@ func (a *Authority) IssueIdentity(directory string, subject identity.Subject, va
 	}
 	if len(a.RevokedNames) > 0 {
 		if err := identity.WriteRevokedNames(directory, a.RevokedNames); err != nil {
+			return err
+		}
+	}
+	if len(a.restores) > 0 {
+		if err := backup.WriteRestores(directory, a.restores); err != nil {
 			return err
 		}
 	}

@@ -158,13 +158,29 @@ func (s *Set) Revoke(ctx context.Context, name string) error {
 	var group sync.WaitGroup
 	for index, cell := range cells {
 		group.Go(func() {
-			_, errs[index] = CallAll(ctx, []*Cell{cell}, func(ctx context.Context, cell *Cell) (*pb.RevokeResponse, error) {
-				return CallLeader(ctx, cell, storageAPI.Revoke, &pb.RevokeIdentity{Name: name})
+			_, errs[index] = CallAll(ctx, []*Cell{cell}, func(ctx context.Context, cell *Cell) (struct{}, error) {
+				return struct{}{}, revokeOnEveryMember(ctx, cell, name)
 			})
 		})
 	}
 	group.Wait()
 	return cmp.Or(errs...)
+}
+
+// revokeOnEveryMember succeeds only once no declare-lost can undo the revocation.
+func revokeOnEveryMember(ctx context.Context, cell *Cell, name string) (pendingErr error) {
+	const pendingTimeout = 30 * time.Second
+	for start := time.Now(); pendingErr == nil || time.Since(start) < pendingTimeout; { // Each call takes storageclient.RevocationDelay.
+		response, err := CallLeader(ctx, cell, storageAPI.Revoke, &pb.RevokeIdentity{Name: name})
+		if err != nil {
+			return cmp.Or(pendingErr, err)
+		} else if len(response.GetPendingMembers()) == 0 {
+			return nil
+		}
+		pendingErr = apierror.New(apierror.Unavailable, "the running nodes refuse %q, but declare-lost could undo that until every member has stored it: "+
+			"start or remove %s, and repeat this command", name, strings.Join(response.GetPendingMembers(), ", "))
+	}
+	return pendingErr
 }
 
 // AddHomeCell gives the nodes of cell 0 the addresses of the home cell, and returns once that is open.
