@@ -3,9 +3,7 @@ package gateway_test
 import (
 	"archive/tar"
 	"bytes"
-	"cmp"
 	"compress/gzip"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -16,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/test/expectedfailure"
 )
 
 // createArchive returns a compressed archive of count members, whose content is zeros.
@@ -117,19 +114,12 @@ func TestQuotaBoundsTags(t *testing.T) {
 	remote := c.Gateways[0].NewClient(issueToken(c, allRights...))
 	c.Create("acme/a", "")
 	putAtHead(t, remote, "acme/a", "note", "text")
-	getUsage := func() int64 { return getResult(remote.ListQuotas(ctx, ""))(t)[0].StoredBytes }
 	getResult(c.Executors[0].Client.SetQuota(ctx, "acme/", client.QuotaLimits{StoredBytes: new(int64(1))}))(t)
 	_, err := remote.Tag(ctx, "acme/a", strings.Repeat("x", 255), 1)
 	require.ErrorIs(t, err, client.ErrLimitExceeded)
 
-	usageBefore := getUsage()
+	// Its result has MaxQuotaOvershoot of room.
 	head := getResult(remote.ListFiles(ctx, "acme/a", "", client.ListOptions{}))(t)
-	expectedfailure.Run(t, "tags-count-in-no-quota", "the usage is unchanged", func() error {
-		options := client.CommitFilesOptions{BaseGeneration: 2, GenerationID: head.GenerationID, RequestID: strings.Repeat("x", 255)}
-		_, err := remote.CommitFiles(ctx, "acme/a", []client.FileChange{{Path: "note", Content: strings.NewReader("text")}}, options)
-		if errors.Is(err, client.ErrLimitExceeded) || err == nil && getUsage() > usageBefore {
-			return nil
-		}
-		return cmp.Or(err, errors.New("the result of a request ID was stored beyond the quota, and the usage is unchanged"))
-	})
+	options := client.CommitFilesOptions{BaseGeneration: 2, GenerationID: head.GenerationID, RequestID: strings.Repeat("x", 255)}
+	require.False(t, getResult(remote.CommitFiles(ctx, "acme/a", []client.FileChange{{Path: "note", Content: strings.NewReader("text")}}, options))(t).Changed)
 }

@@ -42,6 +42,7 @@ const (
 	tableChild           table = 'o' // parent, child -> nothing
 	tableQuota           table = 'q' // prefix -> Quota, with only its limits
 	tablePrefixUsage     table = 'a' // prefix -> Quota, with only its usage
+	tableResultBytes     table = 'x' // prefix -> the bytes of its keyed results that have no generation
 	tableCheckpointBytes table = 'e' // workspace -> the stored bytes of its checkpoints
 	tableLabels          table = 'l' // workspace -> LabelsRecord
 	tableCell            table = 'w' // -> CellRecord

@@ -92,8 +92,14 @@ func (t *transaction) runAtomically(r request) *pb.Result {
 	}
 	if err != nil {
 		t.discard()
-		t.abandonStage(r)
 		result = newRefusal(err)
+	}
+	if quotaErr := t.checkResultQuotas(r.Command, result); quotaErr != nil {
+		t.discard()
+		result, err = newRefusal(quotaErr), quotaErr
+	}
+	if err != nil {
+		t.abandonStage(r)
 	} else if commit := r.GetCommit(); commit.GetIsDryRun() && !result.InProgress && t.isActive(format.StateVersion4) {
 		t.discard()
 		t.abandonStage(r)

@@ -87,8 +87,9 @@ func (t *transaction) recordKeyedResult(r request, result *pb.Result) {
 	if len(r.RequestArguments) <= format.MaxRequestArguments && (r.GetCommit().GetUnchangedGeneration() == 0 || hasArguments) {
 		result.RequestArguments = r.RequestArguments
 	}
-	t.set(keys[0], t.encodeResult(result))
-	t.startTimer(timerRequestKey, t.global.Clock, keys[0], nil)
+	value, chargedName := t.encodeResult(result), t.getChargedName(r.Command, result)
+	t.set(keys[0], value)
+	t.startTimer(timerRequestKey, t.global.Clock, keys[0], t.chargeResult(chargedName, 2*len(keys[0])+len(value)+len(chargedName)))
 }
 
 // isFinalForKey excludes the refusals after which the sender tries again with the same request_key.

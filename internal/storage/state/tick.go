@@ -32,7 +32,7 @@ const (
 	timerResult           timerKind = 'r' // request -> the result's log index and session, if it needs an acknowledgement
 	timerShortResult      timerKind = 'q' // like timerResult, for a result that only the request window needs
 	timerInlineAge        timerKind = 'a' // workspace
-	timerRequestKey       timerKind = 'k' // a key of tableRequestKey
+	timerRequestKey       timerKind = 'k' // a key of tableRequestKey -> see chargeResult
 	timerDroppedLayout    timerKind = 'l' // layout
 	timerStage            timerKind = 's' // stage -> stage number
 	timerFork             timerKind = 'f' // a fork's stage -> stage number
@@ -75,7 +75,7 @@ func (t *transaction) applyTick(r request, tick *pb.Tick) *pb.Result {
 		fire(timerShortResult, int64(RequestWindow)+1, func(requestID, owner []byte, _ *workBudget) { t.pruneResult(timerShortResult, requestID, owner) })
 		fire(timerInlineAge, int64(MaxInlineAge), func(workspaceID, _ []byte, _ *workBudget) { t.ageInlineChunks(workspaceID) })
 	}
-	fire(timerRequestKey, resultDuration, func(key, _ []byte, _ *workBudget) { t.delete(key) })
+	fire(timerRequestKey, resultDuration, func(key, value []byte, _ *workBudget) { t.pruneKeyedResult(key, value) })
 	fire(timerDroppedLayout, 2*int64(UploadGrace)+1, func(layoutID, _ []byte, _ *workBudget) {
 		// DropUploads may have dropped the layout again, with a later timer.
 		if key := makeKey(tableDroppedLayout, layoutID); t.get(key) != nil && decodeClock(t.get(key))+2*int64(UploadGrace) < t.global.Clock {
