@@ -26,3 +26,4 @@ and no other program can open the pool. On a shared file system, another program
 
 A model that did not write the code checked that remainder. Without the descriptor it spans the executor's whole downtime, not only the time in which every snapws process is dead, as the known issue used to say.
 The descriptor would narrow it, but nothing can close it: the kernel reports an error that was already seen only to descriptors that were open before.
+On ext4 and Btrfs, [the file system's own count of errors](bugs/media-error-leaves-no-record.md) has since closed it.

@@ -33,11 +33,11 @@ func TestCleanRebootRefusesAFileThatOutlivedTheExecutor(t *testing.T) {
 	})
 }
 
-func TestFailedWriteThatAnotherProgramSawIsCommitted(t *testing.T) {
-	f := newDiskFixture(t, testcluster.Copy, "ext4")
-	thin := f.attachThinDisk()
-	mount, err := f.executor.Client.Mount(t.Context(), "ws", filepath.Join(thin.mountPoint, "run"), client.MountOptions{})
-	require.NoError(t, err)
+// commitAfterAHiddenWriteError returns an error if a copy on a fileSystem commits, after a failed write that another program has seen while no executor ran.
+func commitAfterAHiddenWriteError(f *diskFixture, fileSystem string) error {
+	thin := f.attachThinDiskWith(fileSystem)
+	mount, err := f.executor.Client.Mount(f.t.Context(), "ws", filepath.Join(thin.mountPoint, "run"), client.MountOptions{})
+	require.NoError(f.t, err)
 	f.executor.Stop()
 	f.runScript(mount.Path, "seq 300 | xargs touch") // So many files take a syncfs.
 	f.runScript(mount.Path, "head -c 1M /dev/zero >lost; sync -f .; yes | head -c 1M | dd of=lost conv=notrunc status=none")
@@ -45,12 +45,20 @@ func TestFailedWriteThatAnotherProgramSawIsCommitted(t *testing.T) {
 	// This stands in for the eviction of the inode, which drops its own record of the error and the pages that were not written.
 	f.runScript(mount.Path, "sync lost || true; dd if=lost iflag=nocache count=0 status=none")
 	f.executor.Restart()
-	expectedfailure.Run(t, "media-error-leaves-no-record", `^the commit saved zeros`, func() error {
-		if _, err := f.commit(mount.Path); err != nil {
-			require.ErrorIs(t, err, client.ErrBaseDamaged)
-		} else if strings.Contains(f.runScript(f.mountHead(), "cat lost"), "\x00") {
-			return errors.New("the commit saved zeros in place of the run's bytes")
-		}
-		return nil
-	})
+	if _, err := f.commit(mount.Path); err != nil {
+		require.ErrorIs(f.t, err, client.ErrBaseDamaged)
+	} else if strings.Contains(f.runScript(f.mountHead(), "cat lost"), "\x00") {
+		return errors.New("the commit saved zeros in place of the run's bytes")
+	}
+	return nil
+}
+
+func TestFailedWriteThatAnotherProgramSawIsNotCommitted(t *testing.T) {
+	require.NoError(t, commitAfterAHiddenWriteError(newDiskFixture(t, testcluster.Copy, "ext4"), "ext4"))
+}
+
+func TestFailedWriteThatAnotherProgramSawIsCommittedOnXFS(t *testing.T) {
+	f := newDiskFixture(t, testcluster.Copy, "ext4")
+	err := commitAfterAHiddenWriteError(f, "xfs")
+	expectedfailure.Run(t, "media-error-leaves-no-record", `^the commit saved zeros`, func() error { return err })
 }

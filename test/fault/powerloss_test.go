@@ -36,12 +36,7 @@ func newDiskFixture(t *testing.T, variant, fileSystem string) *diskFixture {
 
 func newDiskFixtureWithBinary(t *testing.T, variant, fileSystem, binary string) *diskFixture {
 	testcluster.RequirePrivilege(t)
-	if _, err := exec.LookPath("mkfs." + fileSystem); err != nil {
-		t.Skip(err)
-	}
-	if types, _ := os.ReadFile("/proc/filesystems"); !bytes.Contains(types, []byte(fileSystem)) {
-		t.Skip("the kernel has not loaded " + fileSystem)
-	}
+	requireFileSystem(t, fileSystem)
 	// mkfs.btrfs fails if another test detaches or shuts down a loop device that it inspects, so it runs before t.Parallel.
 	formattedImage := filepath.Join(t.TempDir(), "disk.img")
 	testcluster.RunTool(t, "truncate", "--size=1G", formattedImage)
@@ -59,6 +54,15 @@ func newDiskFixtureWithBinary(t *testing.T, variant, fileSystem, binary string) 
 	f.runScript(source, "mkdir kept; echo old | tee kept/file edited deleted")
 	f.Create("ws", source)
 	return f
+}
+
+func requireFileSystem(t *testing.T, fileSystem string) {
+	if _, err := exec.LookPath("mkfs." + fileSystem); err != nil {
+		t.Skip(err)
+	}
+	if types, _ := os.ReadFile("/proc/filesystems"); !bytes.Contains(types, []byte(fileSystem)) {
+		t.Skip("the kernel has not loaded " + fileSystem)
+	}
 }
 
 func runOnEachDisk(t *testing.T, test func(*diskFixture)) {
@@ -224,11 +228,20 @@ func TestWritebackErrorBelongsToTheMountsThatWereOpen(t *testing.T) {
 }
 
 // attachThinDisk moves the executor to a disk whose image is on f.disk.
-func (f *diskFixture) attachThinDisk() *disk {
+func (f *diskFixture) attachThinDisk() *disk { return f.attachThinDiskWith("ext4") }
+
+// attachThinDiskWith takes ext4 or xfs.
+func (f *diskFixture) attachThinDiskWith(fileSystem string) *disk {
+	mountOptions, size, blockOption := "loop,noinit_itable", "256M", "4096"
+	if fileSystem == "xfs" {
+		requireFileSystem(f.t, fileSystem)
+		mountOptions, size, blockOption = "loop", "300M", "size=4096"
+	}
 	f.executor.Stop()
-	thin := attachFormattedDisk(f.t, f.executor, "loop,noinit_itable", func(image string) {
-		testcluster.RunTool(f.t, "mkfs.ext4", "-q", "-b", "4096", image, "256M")
-		testcluster.RunTool(f.t, "fallocate", "--length=256M", image)
+	thin := attachFormattedDisk(f.t, f.executor, mountOptions, func(image string) {
+		testcluster.RunTool(f.t, "truncate", "--size="+size, image)
+		testcluster.RunTool(f.t, "mkfs."+fileSystem, "-q", "-b", blockOption, image)
+		testcluster.RunTool(f.t, "fallocate", "--length="+size, image)
 	})
 	f.executor.Restart()
 	return thin

@@ -120,6 +120,9 @@ func (g *FlushGroup) OpenFlusher(config FlusherConfig) (*Flusher, error) {
 		g.clearOldError(f.fileSystemKey, root)
 		f.syncfsTime = time.Now()
 	}
+	if config.PoolPath == "" {
+		f.checkErrorCount(root)
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.flushers == nil {
