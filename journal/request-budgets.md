@@ -69,9 +69,15 @@ So pages are charged as they arrive, without waiting. A call that runs out only 
 | JSON with 500,000 keys, as text; by keys | 5 | 58; 387 | 52; 325, since raised |
 | CSV with 2 million fields in a row | 1 | 83 | 122 |
 
+## Commits, manifests and archives
+
+- **A commit** waits once, after its capture has shown the number of changes, and before it holds a reservation or the memory of a merge. One that already has a reservation is not charged, because the holders may be waiting for it.
+- **A manifest** is charged until its call ends. A charge for each call was rejected on paper: the generations of a workspace share their memory, so it would have queued the writers of one large workspace for nothing.
+- **An archive** shows its size only as it arrives, so its charge grows, and a timeout ends a cycle of waiting uploads. A later `zstd` frame can have a larger window than the first, and the library has no callback.
+  So a reader in front of it looks for frame headers. Charging the largest window for each upload would have allowed one at a time under 512 MB.
+
 ## What is not bounded
 
-- The manifests that calls hold, and the changes of one generation in a watch.
+- The manifests and changed files of mounts, and the changes of one generation in a watch.
 - The time that path rules take on the executor or gateway: 256 costly globs can take seconds for each long path. It holds no lock that other calls need.
-- The window of a `zstd` archive, up to 128 MiB for each upload.
 - The time of the TOML parser, which is quadratic: 1.9 s for 30,000 keys.

@@ -47,9 +47,15 @@ func estimateMemoryBytes(entryCount, totalBytes int64) int64 {
 	return memoryBytesPerManifest + entryCount*memoryBytesPerEntry + totalBytes/contentBytesPerMemoryByte
 }
 
+// EstimateMemoryBytes returns the size of the requested manifest in memory.
+func (r Request) EstimateMemoryBytes() int64 { return estimateMemoryBytes(r.EntryCount, r.TotalBytes) }
+
+// GetMaxRetainedBytes returns the memory in which a MemoryManifests retains manifests between calls.
+func GetMaxRetainedBytes() int64 { return memorylimit.GetBudget(5, 64<<20, 1<<30) }
+
 // NewMemoryManifests returns an empty MemoryManifests.
 func NewMemoryManifests(cells *cellclient.Set) *MemoryManifests {
-	maxBytes := memorylimit.GetBudget(5, 64<<20, 1<<30)
+	maxBytes := GetMaxRetainedBytes()
 	readSlots := keyedsemaphore.New[id.Workspace](1)
 	return &MemoryManifests{cells: cells, maxBytes: maxBytes, loadingBytes: semaphore.NewWeighted(maxBytes), readSlots: readSlots, trees: ttlcache.New(
 		ttlcache.WithTTL[id.Workspace, generationTree](memoryManifestTTL), ttlcache.WithDisableTouchOnHit[id.Workspace, generationTree](),
@@ -145,7 +151,7 @@ func updateTree(ctx context.Context, storage *storageclient.Client, request Requ
 }
 
 func (m *MemoryManifests) readWholeTree(ctx context.Context, storage *storageclient.Client, request Request) (manifest.Tree, error) {
-	byteCount := min(estimateMemoryBytes(request.EntryCount, request.TotalBytes), m.maxBytes)
+	byteCount := min(request.EstimateMemoryBytes(), m.maxBytes)
 	if err := m.loadingBytes.Acquire(ctx, byteCount); err != nil {
 		return manifest.Tree{}, err
 	}

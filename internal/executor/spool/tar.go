@@ -24,6 +24,7 @@ import (
 const (
 	// maxZstdWindowBytes is the limit of the zstd command, and covers its --long.
 	maxZstdWindowBytes = 128 << 20
+	zstdMagic          = "\x28\xb5\x2f\xfd"
 	// maxTrailerBytes bounds what is read after the archive's end to reach the checksum of its compression.
 	maxTrailerBytes = 16 << 20
 	tarBlockBytes   = 512
@@ -49,7 +50,7 @@ type archiveReader struct {
 
 // ReadTar returns the content of a tar archive, which may be compressed with gzip or zstd. Of two members with one name the later stands.
 func (s *Spool) ReadTar(input io.Reader) (*snapshot.Capture, error) {
-	stream, closeStream, err := decompress(bufio.NewReader(input))
+	stream, closeStream, err := decompress(bufio.NewReader(input), &s.unpacked)
 	if err != nil {
 		return nil, newArchiveError(err)
 	}
@@ -74,7 +75,7 @@ func (s *Spool) ReadTar(input io.Reader) (*snapshot.Capture, error) {
 	return snapshot.NewCapture(manifest.Tree{}.Apply(entries), a.skipped, s.ReadChunk), nil
 }
 
-func decompress(input *bufio.Reader) (stream io.Reader, closeStream func(), _ error) {
+func decompress(input *bufio.Reader, size *unpackedSize) (stream io.Reader, closeStream func(), _ error) {
 	magic, _ := input.Peek(4) // The next read repeats the error.
 	isSkippableFrame := bytes.HasSuffix(magic, []byte("\x2a\x4d\x18")) && magic[0]&0xf0 == 0x50
 	switch {
@@ -82,8 +83,8 @@ func decompress(input *bufio.Reader) (stream io.Reader, closeStream func(), _ er
 		// With a header's length of zeros, padding of any length gives gzip.ErrHeader, and only a cut stream gives io.ErrUnexpectedEOF.
 		reader, err := gzip.NewReader(io.MultiReader(input, bytes.NewReader(make([]byte, gzipHeaderBytes))))
 		return reader, func() {}, err
-	case string(magic) == "\x28\xb5\x2f\xfd", isSkippableFrame:
-		reader, err := zstd.NewReader(input, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
+	case string(magic) == zstdMagic, isSkippableFrame:
+		reader, err := zstd.NewReader(zstdWindowMeter{input, size}, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
 		return reader, reader.Close, err
 	}
 	return input, func() {}, nil

@@ -3,10 +3,13 @@ package spool
 import (
 	"archive/tar"
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"testing/iotest"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -52,4 +55,36 @@ func TestHardLinkCountsAtTheSizeOfItsTarget(t *testing.T) {
 	_, err = files.ReadTar(&archive)
 	require.NoError(t, err)
 	require.Greater(t, unpackedBytes, int64((1+linkCount)*fileBytes))
+}
+
+func TestWindowOfEachZstdFrameIsChargedBeforeItsContentIsRead(t *testing.T) {
+	const smallWindowBytes, largeWindowBytes, fileBytes = 64 << 10, 32 << 20, 1 << 20
+	var plain, archive bytes.Buffer
+	writer := tar.NewWriter(&plain)
+	require.NoError(t, writer.WriteHeader(&tar.Header{Name: "file", Size: fileBytes}))
+	_, err := writer.Write(make([]byte, fileBytes))
+	require.NoError(t, errors.Join(err, writer.Close()))
+	for _, windowBytes := range []int{smallWindowBytes, largeWindowBytes} {
+		encoder, err := zstd.NewWriter(&archive, zstd.WithWindowSize(windowBytes), zstd.WithEncoderConcurrency(1))
+		require.NoError(t, err)
+		_, err = encoder.Write(plain.Next(fileBytes * 2 / 3))
+		require.NoError(t, errors.Join(err, encoder.Close()))
+	}
+	for _, maxBytes := range []int64{largeWindowBytes - 1, 2 * largeWindowBytes} {
+		files, err := New(t.TempDir(), func(_ int64, write func() error) error { return write() })
+		require.NoError(t, err)
+		files.LimitMemory(func(byteCount int64) error {
+			if byteCount > maxBytes {
+				return apierror.New(apierror.Busy, "no memory")
+			}
+			return nil
+		})
+		_, err = files.ReadTar(iotest.OneByteReader(bytes.NewReader(archive.Bytes())))
+		files.Close()
+		if maxBytes < largeWindowBytes {
+			require.True(t, apierror.HasCode(err, apierror.Busy), err)
+		} else {
+			require.NoError(t, err)
+		}
+	}
 }

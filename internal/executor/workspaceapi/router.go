@@ -35,6 +35,7 @@ type shared struct {
 	exports   *exportMemory
 	lists     *listMemory
 	patches   *patchMemory
+	archives  *archiveMemory
 }
 
 // A Router passes each call to the Service of its workspace's cell. It is safe for concurrent use.
@@ -47,7 +48,9 @@ type Router struct {
 
 // NewRouter returns a Router. The caller runs the session and MonitorIdentity of each cell.
 func NewRouter(config Config) *Router {
-	r := &Router{cells: config.Cells, shared: &shared{config.Manifests, config.NewSpool, config.GetAuthor, newExportMemory(), newListMemory(), newPatchMemory()}}
+	r := &Router{cells: config.Cells, shared: &shared{
+		newChargedManifests(config.Manifests), config.NewSpool, config.GetAuthor, newExportMemory(), newListMemory(), newPatchMemory(), newArchiveMemory(),
+	}}
 	config.Cells.Observe(func(cell *cellclient.Cell) {
 		s := newService(r.shared, cell)
 		s.session, s.writer, s.identity = config.Connect(cell)

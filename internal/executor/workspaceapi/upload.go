@@ -88,6 +88,9 @@ func (r *Router) CreateFromTar(ctx context.Context, stream *connect.ClientStream
 		return nil, err
 	}
 	defer files.Close()
+	charge := &archiveCharge{memory: r.archives}
+	defer charge.release()
+	files.LimitMemory(func(byteCount int64) error { return charge.growTo(ctx, byteCount) })
 	// The import starts again if a cell refuses the namespace.
 	readArchive := sync.OnceValues(func() (*snapshot.Capture, error) {
 		capture, err := files.ReadTar(input)

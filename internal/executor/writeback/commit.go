@@ -90,6 +90,11 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 	if c.changes, c.skipped, c.private, err = l.findCommittedChanges(ctx, capture); err != nil {
 		return nil, err
 	}
+	releaseMemory, err := c.waitForMemory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseMemory()
 	if response, err = c.saveChanges(ctx); err != nil {
 		response, err = c.resolveRejection(ctx, err)
 	}
