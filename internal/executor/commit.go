@@ -50,7 +50,7 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	return &pb.GetStatusResponse{Generation: info.GetGeneration(), Changes: changes, Skipped: skipped, Problem: info.GetProblem()}, err
 }
 
-// executeCommit saves an acquired and recovered mount.
+// executeCommit saves an acquired mount that is recovered, or whose base is lost.
 func (s *service) executeCommit(ctx context.Context, m *mountEntry, request *pb.CommitRequest) (*pb.CommitResponse, error) {
 	if request.GetAuthor() == "" {
 		request.Author = s.getAuthor(ctx)
@@ -62,6 +62,9 @@ func (s *service) executeCommit(ctx context.Context, m *mountEntry, request *pb.
 	options.Included = changeset.NewOverrides(request)
 	options.AcceptsLostWrites = request.GetToFork() != "" && request.GetAcceptTornFiles()
 	capture := s.newCaptureFunc(m, options, request.GetPaths()...)
+	if m.snapshot == nil { // See isSavedWithoutBase.
+		capture = s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) { return s.captureWithoutBase(ctx, m) })
+	}
 	if options.AcceptsLostWrites {
 		return m.commitState.CommitToFork(ctx, request, capture)
 	} else if request.GetToFork() != "" {

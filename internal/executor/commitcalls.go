@@ -123,7 +123,9 @@ func (s *service) handleCall(ctx context.Context, m *mountEntry, call commitfsm.
 			return captureErr, nil
 		},
 		ReadFence: func(read commitfsm.ReadFence) commitfsm.FenceRead {
-			if captureErr != nil {
+			if m.isSavedWithoutBase(call.Request, captureErr) {
+				return commitfsm.FenceRead{Fence: m.getFence()}
+			} else if captureErr != nil {
 				return commitfsm.FenceRead{Err: captureErr}
 			}
 			previous := m.record

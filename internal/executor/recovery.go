@@ -282,13 +282,3 @@ func (s *service) recoverView(ctx context.Context, i *instance) error {
 	i.commitState.SetBase(i.getBase())
 	return nil
 }
-
-// newLostBaseError makes the run's own files readable, and names them.
-func (s *service) newLostBaseError(i *instance, cause error) error {
-	path, err := s.backend.ExposeChanges(i.id, string(i.record.GetDirectory()))
-	advice := fmt.Sprintf("the changed files are under %q: copy them to a new mount, then unmount this one with --discard", path)
-	if err != nil {
-		advice = "its changed files cannot be shown yet: " + err.Error()
-	}
-	return apierror.New(apierror.BaseExpired, "the cache lost generation %d and storage has collected it (%v); %s", i.record.GetGeneration(), cause, advice)
-}

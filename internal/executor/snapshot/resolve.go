@@ -20,6 +20,8 @@ type resolver struct {
 	base, previousTree manifest.Tree
 	// saved is that of the CaptureOptions.
 	saved *manifest.Tree
+	// isBaseLost says that base is empty in place of the one on which the upper directory was written.
+	isBaseLost bool
 
 	mutex   sync.Mutex
 	changes []manifest.Entry
@@ -110,6 +112,7 @@ func (r *resolver) resolveNode(n *node, path string, parentOrigin origin, previo
 	}
 	entry := manifest.Entry{Path: path, Kind: n.kind}
 	var lower origin
+	var skipReason string
 	switch n.kind {
 	case manifest.Directory:
 		entry.Mode, entry.ModifiedNanos, lower = n.version.mode&manifest.ModeMask, n.version.modifiedNanos, r.findOrigin(n, parentOrigin)
@@ -117,22 +120,23 @@ func (r *resolver) resolveNode(n *node, path string, parentOrigin origin, previo
 		entry.Target, entry.ModifiedNanos = n.target, n.version.modifiedNanos
 	case manifest.File:
 		entry.Mode, entry.ModifiedNanos, entry.Size, entry.Chunks = n.version.mode&manifest.ModeMask, n.version.modifiedNanos, n.version.size, n.chunks
-		if n.isMetacopy {
+		if n.isMetacopy && r.isBaseLost {
+			entry, skipReason = manifest.Entry{Path: path}, reasonLostData
+		} else if n.isMetacopy {
 			if lower = r.findOrigin(n, parentOrigin); lower.Kind != manifest.File {
 				return fmt.Errorf("upper file %q takes its data from %q, which is not a file of the base", path, lower.Path)
 			}
 			entry.Size, entry.Chunks = lower.Size, lower.Chunks
 		}
 	case manifest.Absent:
-		if n.skipReason != "" {
-			r.mutex.Lock()
-			r.skipped = append(r.skipped, Skipped{Path: path, Reason: n.skipReason})
-			r.mutex.Unlock()
-		}
+		skipReason = n.skipReason
 	}
 	if isSaturated(entry.ModifiedNanos) && r.getSaved(path).ModifiedNanos != entry.ModifiedNanos {
+		skipReason = reasonTimeRange
+	}
+	if skipReason != "" {
 		r.mutex.Lock()
-		r.skipped = append(r.skipped, Skipped{Path: path, Reason: reasonTimeRange})
+		r.skipped = append(r.skipped, Skipped{Path: path, Reason: skipReason})
 		r.mutex.Unlock()
 	}
 	return r.setEntry(entry, directoryView{n, lower}, previousParent)

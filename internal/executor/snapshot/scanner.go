@@ -37,7 +37,7 @@ var hashedBytesTotal = metrics.Factory.NewCounter(prometheus.CounterOpts{
 type ScannerConfig struct {
 	// Root is a descriptor of the directory. The Scanner does not close it.
 	Root int
-	// Base is nil for an import.
+	// Base is nil for an import, and for CaptureUpperDirectory.
 	Base Base
 	// IsUpper is set if Root is the upper directory of an overlay on Base.
 	IsUpper bool
@@ -193,7 +193,7 @@ func CheckCapture(ctx context.Context, capturer Capturer, options CaptureOptions
 
 func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, error) {
 	resolve := func(root *node) (*resolver, manifest.Tree, error) {
-		r := &resolver{workers: w, base: s.baseTree, previousTree: s.previousTree, saved: options.Saved}
+		r := &resolver{workers: w, base: s.baseTree, previousTree: s.previousTree, saved: options.Saved, isBaseLost: s.Base == nil}
 		tree, err := r.resolveRoot(root, s.previousRoot)
 		return r, tree, err
 	}

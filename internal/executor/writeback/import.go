@@ -8,6 +8,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/upload"
 	"github.com/quillfern/snapws/internal/format/id"
@@ -84,6 +85,9 @@ func (l *CommitState) commitToForkIn(ctx context.Context, target *Writer, reques
 		return nil, err
 	}
 	defer capture.Close()
+	if l.base == nil {
+		return l.publishWithoutBase(ctx, target, command, capture)
+	}
 	changes, skipped, err := l.findSavableChanges(ctx, capture)
 	if err != nil {
 		return nil, err
@@ -94,11 +98,7 @@ func (l *CommitState) commitToForkIn(ctx context.Context, target *Writer, reques
 	}
 	// The fork gets a store that was only read as the mount has it, because its saved version may have been collected.
 	skipped = slices.DeleteFunc(skipped, func(path *pb.SkippedPath) bool { return strings.HasPrefix(path.GetReason(), readerReasonPrefix) })
-	var excluded []manifest.Entry
-	for _, path := range skipped[len(capture.Skipped):] {
-		excluded = append(excluded, manifest.Entry{Path: string(path.GetPath())})
-	}
-	tree := capture.Tree.Apply(excluded)
+	tree := removeSkippedPaths(capture.Tree, skipped[len(capture.Skipped):])
 	var response *pb.CommitResponse
 	read := l.explainCollected(capture.ReadChunk)
 	submit := func() (isPending bool, err error) {
@@ -106,10 +106,7 @@ func (l *CommitState) commitToForkIn(ctx context.Context, target *Writer, reques
 		return l.HasPending(), err
 	}
 	if target != l.Writer {
-		if l.storage.GetFenceIndex() > 0 {
-			create.Source.Generation = 1 // The mount's number may be that of a lost generation.
-		}
-		if err = l.addAncestors(ctx, create.Source); err == nil {
+		if err = l.describeRemoteSource(ctx, create.Source); err == nil {
 			err = target.publishTree(ctx, create, tree, read, nil, submit)
 		}
 		return response, err
@@ -119,6 +116,41 @@ func (l *CommitState) commitToForkIn(ctx context.Context, target *Writer, reques
 	}
 	err = l.publishTree(ctx, create, tree, read, l.newPackSharing(tree), submit)
 	return response, err
+}
+
+// describeRemoteSource completes the source of a fork in another cell than the mount's.
+func (l *CommitState) describeRemoteSource(ctx context.Context, source *pb.CreationSource) error {
+	if l.storage.GetFenceIndex() > 0 {
+		source.Generation = 1 // The mount's number may be that of a lost generation.
+	}
+	return l.addAncestors(ctx, source)
+}
+
+// publishWithoutBase ends commitToForkIn for a mount whose base is lost. The fork gets all of capture but its excluded paths.
+func (l *CommitState) publishWithoutBase(
+	ctx context.Context, target *Writer, command *pb.Command, capture *snapshot.Capture,
+) (response *pb.CommitResponse, _ error) {
+	create := command.GetCreateWorkspace()
+	if target != l.Writer {
+		if err := l.describeRemoteSource(ctx, create.Source); err != nil {
+			return nil, err
+		}
+	}
+	_, skipped := l.removeExcluded(capture, changeset.ListContentChanges(manifest.Tree{}, capture.Tree))
+	tree := removeSkippedPaths(capture.Tree, skipped)
+	err := target.publishTree(ctx, create, tree, capture.ReadChunk, nil, func() (isPending bool, err error) {
+		response, err = l.submitFork(ctx, command, append(listSkipped(capture), skipped...), nil)
+		return l.HasPending(), err
+	})
+	return response, err
+}
+
+func removeSkippedPaths(tree manifest.Tree, skipped []*pb.SkippedPath) manifest.Tree {
+	var removals []manifest.Entry
+	for _, path := range skipped {
+		removals = append(removals, manifest.Entry{Path: string(path.GetPath())})
+	}
+	return tree.Apply(removals)
 }
 
 // publishDifference is publishTree for a workspace that inherits the mount's base, and sends only what differs from it.
@@ -140,6 +172,15 @@ func (l *CommitState) publishDifference(
 			}
 		}
 	}
+	var changeCount int
+	for range writes {
+		changeCount++
+	}
+	releaseMemory, err := waitForCommitMemory(ctx, create.GetName(), changeCount)
+	if err != nil {
+		return true, err
+	}
+	defer releaseMemory()
 	_, err = retryExpired(func() (isPending bool, err error) {
 		u := l.uploads.NewUploader(l.NewWorkspaceID(), nil)
 		u.Owner = l.workspaceID.Bytes()
@@ -193,8 +234,13 @@ func (w *Writer) publishTree(
 	if err := manifest.ValidateTotals(int64(tree.Len()), tree.TotalBytes()); err != nil {
 		return err
 	}
+	releaseMemory, err := waitForCommitMemory(ctx, create.GetName(), tree.Len())
+	if err != nil {
+		return err
+	}
+	defer releaseMemory()
 	writes := convertAll(tree.All(), func(entry manifest.Entry) upload.Write { return upload.Write{Entry: entry} })
-	_, err := retryExpired(func() (isPending bool, err error) {
+	_, err = retryExpired(func() (isPending bool, err error) {
 		u := w.uploads.NewUploader(w.NewWorkspaceID(), nil)
 		if u.Owner = []byte(create.GetName()); len(create.GetSource().GetWorkspaceId()) > 0 {
 			u.Owner, u.Source = nil, create.GetSource() // A purge of the source or of the name must cancel the uploads.
