@@ -45,8 +45,9 @@ func readLiveNamespaces(ctx context.Context, identityDirectory string, homeIndex
 			continue
 		}
 		if err := namespaces.addCell(ctx, cell); err != nil && abandoningName != "" {
-			return nil, apierror.New(apierror.Unavailable, "cell %d was restored from backup %q since this one was made, so cell %d may have got one of its namespaces, "+
-				"and cannot be asked (%v): start that cell or, if every cell is being restored from this backup, delete %q",
+			return nil, apierror.New(apierror.Unavailable, "cell %d was restored from backup %q since this one was made, "+
+				"so cell %d may have got one of its namespaces, and cannot be asked (%v): "+
+				"start that cell or, if every cell is being restored from this backup, delete %q",
 				homeIndex, abandoningName, cell.Index, err, filepath.Join(identityDirectory, restoresFileName))
 		} else if err != nil {
 			slog.Warn("cannot compare the backup's namespaces with another cell's; run 'snapws verify' once all cells serve", "cell", cell.Index, "error", err)
