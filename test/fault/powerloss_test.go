@@ -128,6 +128,34 @@ func TestPowerLossKeepsTheFilesOfACommit(t *testing.T) {
 	})
 }
 
+// A rebase writes the run's changes again, and deletes their previous copy.
+func TestPowerLossKeepsTheChangesOfARebase(t *testing.T) {
+	const listTree = "find . -mindepth 1 -printf '%p %y %m %l\n' -type f -printf '%p %T@\n' -exec cksum {} + | sort"
+	f := newDiskFixture(t, testcluster.Overlay, "ext4")
+	path, upstream := f.mountOnDisk("run"), f.mountHead()
+	// Only the last script makes the rebase sync the whole pool.
+	for _, script := range []string{
+		"echo new >>edited; rm deleted; mkdir -p d/e empty; seq 9999 >d/e/added; ln d/e/added hardlink; chmod 600 kept/file", "rm -r kept", "ln -s edited link",
+	} {
+		// Btrfs commits a whole transaction for the first fsync in a new subvolume. The second rebase reuses the one that the first has freed.
+		for _, step := range []string{"true", script} {
+			f.runScript(upstream, "echo line >>upstream")
+			_, err := f.Executors[1].Client.Commit(t.Context(), upstream, client.CommitOptions{})
+			require.NoError(t, err)
+			f.runScript(path, step)
+			_, err = f.executor.Client.Rebase(t.Context(), path, client.RebaseOptions{AcceptTornFiles: true})
+			require.NoError(t, err)
+		}
+		expected := f.runScript(path, listTree)
+		f.executor.Pause() // Its exit would end the previous overlay, which syncs the pool.
+		f.disk.cutPower()
+		f.executor.Kill()
+		f.executor.KillDeviceServer()
+		f.reboot()
+		require.Equal(t, expected, f.runScript(path, listTree))
+	}
+}
+
 // Each run replaces one file by the next in every commit, and syncs nothing.
 func TestPowerLossUnderLoadUndoesNoCommit(t *testing.T) {
 	const runCount, minCommitCount = 4, 5

@@ -125,3 +125,25 @@ func TestWarmRunDoesBoundedWork(t *testing.T) {
 	// A reference that the kernel drops late can cause a scan, which lists /proc once or twice.
 	require.Less(t, countMatches(trace, `"/proc", `), runCount, "listings of /proc")
 }
+
+func TestSmallRebaseDoesNotSyncThePool(t *testing.T) {
+	const rebaseCount = 8
+	f, startTime := startFixture(t, 1), time.Now()
+	path := f.Mount(f.executor, "ws", client.MountOptions{}).Path
+	require.NoError(t, os.WriteFile(filepath.Join(path, "own"), []byte("own"), 0o644))
+	trace := f.traceExecutor("syncfs,fsync,fsconfig,bpf", func() {
+		for range rebaseCount {
+			f.editFile()
+			_, err := f.executor.Client.Rebase(t.Context(), path, client.RebaseOptions{})
+			require.NoError(t, err)
+		}
+	})
+	require.Less(t, countMatches(trace, `syncfs\(`), rebaseCount+int(time.Since(startTime)/(10*time.Second)), "syncs of the pool")
+	require.GreaterOrEqual(t, countMatches(trace, `fsync\(\d+<[^>]*/upper/own>`), rebaseCount)
+	require.Zero(t, countMatches(trace, `prog_name="snapws_refs"`), "loads of the program that counts references")
+	if _, err := mountrefs.Open(); err != nil {
+		t.Skip("a rebase must freeze the overlay:", err)
+	}
+	// A freeze syncs the pool, and prepares its reversal first. A reference that the kernel drops late can cause one.
+	require.Less(t, countMatches(trace, `FSCONFIG_SET_FLAG, "rw"`), rebaseCount, "freezes")
+}

@@ -145,6 +145,9 @@ func Open(directory string, options Options) (*Backend, error) {
 		return nil, err
 	}
 	b.syncImageDirectory = sync.OnceValue(func() error { return unix.Syncfs(int(b.imageDirectory.Fd())) })
+	var readerLoad sync.WaitGroup // It takes several times as long as the first unmount or rebase, which would wait for it.
+	readerLoad.Go(func() { getReferenceReader() })
+	defer readerLoad.Wait()
 	b.reaper = startReaper(b.mountsPath)
 	b.background.closes.SetLimit(256)
 	b.background.syncs.SetLimit(128) // A frozen overlay takes two slots, and one thread.

@@ -33,7 +33,7 @@ func (m *mount) createOverlayWithChanges(ctx context.Context, spec snapshot.Spec
 	}
 	if err == nil {
 		// The changes may have been on disk in the replaced mount, so they must be in this one.
-		err = os.NewSyscallError("syncfs", unix.Syncfs(directory))
+		err = snapshot.FlushNewTree(m.upper, directory)
 	}
 	if err != nil {
 		b.background.closeOverlay(overlay)

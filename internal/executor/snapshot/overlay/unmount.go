@@ -49,8 +49,8 @@ func (m *mount) end(ctx context.Context, filter snapshot.CaptureFilter, check fu
 	}
 	// A run's writes fail while the mount is read-only, so first check that the unmount is likely to succeed.
 	err, isDetached := checkContent(), false
-	if err == nil && copyCount == 1 && publishSuccessor == nil {
-		isDetached, err = m.detachOnlyCopy(ctx, checkContent)
+	if err == nil && copyCount == 1 {
+		isDetached, err = m.detachOnlyCopy(ctx, checkContent, publishSuccessor)
 	}
 	if err == nil && !isDetached {
 		err = m.freezeAndDetach(ctx, checkContent, publishSuccessor)
@@ -93,7 +93,7 @@ func (m *mount) freezeAndDetach(ctx context.Context, checkContent, publishSucces
 
 // detachOnlyCopy is freezeAndDetach without the sync of the whole pool that a freeze starts: it makes only the mount at the target read-only.
 // It changes nothing if the reference counts then show another path to the overlay.
-func (m *mount) detachOnlyCopy(ctx context.Context, checkContent func() error) (isDetached bool, _ error) {
+func (m *mount) detachOnlyCopy(ctx context.Context, checkContent, publishSuccessor func() error) (isDetached bool, _ error) {
 	root, err := m.openRoot()
 	if err != nil {
 		return false, err
@@ -110,7 +110,9 @@ func (m *mount) detachOnlyCopy(ctx context.Context, checkContent func() error) (
 		return false, err
 	}
 	if m.countIdleCopies(root) == 1 {
-		if err = checkContent(); err == nil {
+		if err = checkContent(); err == nil && publishSuccessor != nil {
+			err = publishSuccessor()
+		} else if err == nil {
 			err = detachRoot(root, m.target.Path)
 		}
 		if err == nil {
