@@ -22,6 +22,15 @@ import (
 // a wrapper instead of the device gets the wrapper's page cache, whose readahead spans many small files. See journal/wrapper-files.md.
 const wrapperReadaheadBytes, sectorBytes = 2 << 20, 512
 
+// getReadaheadBytes returns the readahead of the wrappers. With a redirector only misses read them, and more than one page would make
+// a miss fetch its neighbors, and a few misses look like a scan. With none at all, the kernel would request each page by itself.
+func (l *layer) getReadaheadBytes() int {
+	if l.redirector != nil {
+		return os.Getpagesize()
+	}
+	return wrapperReadaheadBytes
+}
+
 // openWrappers returns a wrapper for each of the devices of l. The kernel frees their image with the last wrapper.
 // Each opening of a wrapper copies the readahead size from the image's loop device, whose later users get the previous size after restoreReadahead.
 func (f *layerFactory) openWrappers(l *layer, devices []*os.File) (wrappers []*os.File, restoreReadahead func(), err error) {
@@ -37,7 +46,7 @@ func (f *layerFactory) openWrappers(l *layer, devices []*os.File) (wrappers []*o
 		_ = unix.IoctlSetInt(int(source.Fd()), unix.BLKRASET, sectorCount) // A failure leaves only a larger size.
 		source.Close()
 	}
-	if err = os.NewSyscallError("BLKRASET", unix.IoctlSetInt(int(source.Fd()), unix.BLKRASET, wrapperReadaheadBytes/sectorBytes)); err == nil {
+	if err = os.NewSyscallError("BLKRASET", unix.IoctlSetInt(int(source.Fd()), unix.BLKRASET, l.getReadaheadBytes()/sectorBytes)); err == nil {
 		wrappers, err = mountWrappers(source, devices)
 	}
 	if err != nil {
