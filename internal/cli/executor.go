@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quillfern/snapws/internal/executor"
+	"github.com/quillfern/snapws/internal/platform/bulkwork"
 	"github.com/quillfern/snapws/internal/platform/socketpath"
 )
 
@@ -35,6 +36,9 @@ while it is stopped, and it recovers them when it starts.`,
 			}
 			defer release()
 			config.SocketPath = shortPath
+			if !a.sharesProcess {
+				config.BulkLimiter = &bulkwork.Limiter{}
+			}
 			return executor.Run(ctx, config)
 		})
 	flags := command.Flags()

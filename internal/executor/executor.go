@@ -41,6 +41,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/workspaceapi"
 	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/bulkwork"
 	"github.com/quillfern/snapws/internal/platform/cpuload"
 	"github.com/quillfern/snapws/internal/platform/durable"
 	"github.com/quillfern/snapws/internal/platform/pebblefs"
@@ -102,6 +103,8 @@ type Config struct {
 	PreferPeers bool
 	// DisableReadHints is fetch.Config.DisableReadHints.
 	DisableReadHints bool
+	// BulkLimiter is fetch.Config.BulkLimiter.
+	BulkLimiter *bulkwork.Limiter
 	// PeerUploadRate is fetch.Config.UploadRateLimit.
 	PeerUploadRate int64
 	// PeerTimeout is how long a peer may be silent. 0 is the default.
@@ -238,6 +241,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		Devices: s.devices, Inherited: inherited, Sharing: fetch.Sharing(config.CacheSharing), TrackerClient: httpClient,
 		Directory: filepath.Join(s.dataDirectory, "cache"), SizeLimit: config.CacheSize, Identity: self,
 		AdvertiseAddress: peerAddress, PreferPeers: config.PreferPeers, UploadRateLimit: config.PeerUploadRate, CoreLoad: cpuload.NewMonitor(),
+		BulkLimiter:      config.BulkLimiter,
 		DisableReadHints: config.DisableReadHints, PeerTimeout: config.PeerTimeout, ListCells: s.cells.ListClusters, FindStorage: s.findStorage,
 	}); err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/platform/bulkwork"
 	"github.com/quillfern/snapws/internal/platform/retry"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -343,7 +344,9 @@ func (b *readBatch) readSpan(ctx context.Context, reader *packReader, span []loc
 	data, frameBuffer := pool.Get(span[len(span)-1].getFrameEnd()-start), pool.Get(decodeBufferSize)
 	defer releaseBuffers([][]byte{data, frameBuffer})
 	read := func(holders []*pb.Member) error { return reader.readRange(ctx, holders, start, data) }
-	return reader.readVerified(read, func() error { return b.deliverSpan(frameBuffer, data, span) })
+	return reader.readVerified(read, func() error {
+		return bulkwork.GetLimiter(ctx).RunTask(ctx, func() error { return b.deliverSpan(frameBuffer, data, span) })
+	})
 }
 
 // deliverSpan delivers as many frames at once as buffer holds, because the cache then needs fewer writes.

@@ -23,6 +23,7 @@ import (
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/bulkwork"
 	"github.com/quillfern/snapws/internal/platform/cpuload"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -69,6 +70,8 @@ type Config struct {
 	Sharing Sharing
 	// CoreLoad pauses background work while other processes need the cores. By default they never do.
 	CoreLoad CoreLoad
+	// BulkLimiter keeps downloads and uploads from delaying misses. It may be nil.
+	BulkLimiter *bulkwork.Limiter
 	// PeerTimeout is peer.Config.Timeout.
 	PeerTimeout time.Duration
 	// peerStallTimeout is peer.Config.StallTimeout. Tests shorten it alone, because a short PeerTimeout also requires a minimum throughput.
@@ -156,7 +159,7 @@ func Open(config Config) (*Fetcher, error) {
 		f.network = peer.NewNetwork(peer.Config{
 			TrackerClient: config.TrackerClient,
 			Identity:      config.Identity, Address: config.AdvertiseAddress, UploadRateLimit: config.UploadRateLimit, Timeout: config.PeerTimeout,
-			StallTimeout: config.peerStallTimeout,
+			StallTimeout: config.peerStallTimeout, BulkLimiter: config.BulkLimiter,
 			WaitForQuiet: f.scheduler.waitForQuiet, Cache: opened, ListCells: config.ListCells,
 		})
 	}

@@ -77,6 +77,7 @@ func (w *workspace) fetchChunks(ctx context.Context, refs []chunk.Ref, isRead bo
 		case <-time.After(m.delay):
 		}
 	}
+	defer w.fetcher.config.BulkLimiter.BeginForeground()()
 	if err := m.readChunks(arrived); arrived.Err() == nil {
 		return err
 	}

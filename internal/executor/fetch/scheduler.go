@@ -12,6 +12,7 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/packclient"
 	"github.com/quillfern/snapws/internal/executor/peer"
 	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/platform/bulkwork"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -127,6 +128,9 @@ type batch struct {
 	isHinted bool
 	// triedPeers did not deliver it.
 	triedPeers []string
+	// holders has the storage nodes for location, which is that of its first unclaimed chunk when it last looked for a source.
+	location packclient.Location
+	holders  []*pb.Member
 }
 
 // request is a batch in flight, from a peer or else from the storage node with nodeID, which is 0 if it is unknown.
@@ -150,7 +154,7 @@ type schedule struct {
 	claims       []claim
 	queue        []*batch
 	isSorted     bool
-	requests     map[*request]struct{}
+	requests     []*request
 	// missCount is the number of misses and local copies in progress that have claims.
 	missCount int
 	startTime time.Time // Of the latest request, or zero until the sources are known.
@@ -169,7 +173,7 @@ type schedule struct {
 // planBatches queues the batches with the most files first.
 func (d *download) planBatches() {
 	d.claims, d.batchIndexes = make([]claim, len(d.refs)), make([]int32, len(d.refs))
-	d.requests, d.wakeup = make(map[*request]struct{}), make(chan struct{}, 1)
+	d.wakeup = make(chan struct{}, 1)
 	current, byteCount := &batch{}, 0
 	for position, ref := range d.refs {
 		current.positions, d.batchIndexes[position] = append(current.positions, int32(position)), int32(len(d.batches))
@@ -314,7 +318,7 @@ func (d *download) startRequest(r *request) {
 		s.backgroundTime.Store(time.Now().UnixNano())
 	}
 	ctx, cancel := context.WithCancel(d.ctx)
-	r.cancel, r.startTime, d.startTime, d.requests[r] = cancel, time.Now(), time.Now(), struct{}{}
+	r.cancel, r.startTime, d.startTime, d.requests = cancel, time.Now(), time.Now(), append(d.requests, r)
 	refs, locations := d.selectChunks(r.positions)
 	var source *pb.PeerSource
 	if r.peer != nil {
@@ -330,13 +334,14 @@ func (d *download) startRequest(r *request) {
 		} else if r.batch.isHinted {
 			err = d.readFromStorage(packclient.WithWaitingRead(ctx), refs, locations, r.nodeID, d.deliver)
 		} else {
-			err = d.readFromStorage(ctx, refs, locations, r.nodeID, d.deliver)
+			err = d.readFromStorage(bulkwork.WithLimiter(ctx, d.workspace.fetcher.config.BulkLimiter), refs, locations, r.nodeID, d.deliver)
 		}
 		end()
 		defer d.wake()
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		switch delete(d.requests, r); {
+		d.requests = slices.DeleteFunc(d.requests, func(other *request) bool { return other == r })
+		switch {
 		case d.failure != nil || d.ctx.Err() != nil:
 		case source != nil:
 			d.finishPeerRequest(r, err, ctx.Err() != nil)

@@ -80,7 +80,7 @@ func (d *download) maintainSources() {
 	if !d.usesAllSources() {
 		return
 	}
-	for r := range d.requests {
+	for _, r := range d.requests {
 		if r.peer != nil && (r.waitsForRelay || time.Since(r.startTime) > minLateDelay+lateFactor*d.meanDuration) {
 			r.cancel()
 		}
@@ -106,7 +106,7 @@ func (d *download) usesAllSources() bool {
 }
 
 func (d *download) countRequests(p *peerState, nodeID uint64) (count int) {
-	for r := range d.requests {
+	for _, r := range d.requests {
 		if r.peer == p && r.nodeID == nodeID {
 			count++
 		}
@@ -151,7 +151,10 @@ func (d *download) chooseStorageNode(r *request, position int32, limit int) bool
 	if !d.getLocation(position).IsKnown() {
 		return d.countRequests(nil, 0) < unlocatedLimit
 	}
-	holders := d.getLocation(position).ListHolders()
+	if location := d.getLocation(position); location != r.batch.location {
+		r.batch.location, r.batch.holders = location, location.ListHolders()
+	}
+	holders := r.batch.holders
 	if len(holders) == 0 {
 		return d.countRequests(nil, 0) < unlocatedLimit
 	}
@@ -193,7 +196,7 @@ func (d *download) finishPeerRequest(r *request, err error, isLate bool) {
 	default:
 		p.isDropped, d.peers = true, slices.DeleteFunc(d.peers, func(other *peerState) bool { return other == p })
 		d.refreshPeers(p.source, err)
-		for other := range d.requests {
+		for _, other := range d.requests {
 			if other.peer == p {
 				other.cancel()
 			}

@@ -93,7 +93,7 @@ func (d *Download) ReadChunks(ctx context.Context, request ChunkRequest, deliver
 			}
 			// Only a compressed frame is worth keeping, and only in a burst.
 			isRelayed := message.Rank != 0 && int64(len(frame.GetData())) < SumSizes(frames[index])
-			if err := n.deliverFrame(frame, frames[index], isRelayed, deliver); err != nil {
+			if err := n.config.BulkLimiter.RunTask(ctx, func() error { return n.deliverFrame(frame, frames[index], isRelayed, deliver) }); err != nil {
 				return err
 			}
 			frames[index] = nil

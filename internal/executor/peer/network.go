@@ -27,6 +27,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/cache"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/bulkwork"
 	"github.com/quillfern/snapws/internal/platform/metrics"
 )
 
@@ -66,7 +67,9 @@ type Config struct {
 	StallTimeout time.Duration
 	// WaitForQuiet is called before each frame that no run waits for. It returns within a fraction of Timeout.
 	WaitForQuiet func(context.Context)
-	Cache        *cache.Cache
+	// BulkLimiter runs the compression and the delivery of each frame. It may be nil.
+	BulkLimiter *bulkwork.Limiter
+	Cache       *cache.Cache
 	// ListCells returns the storage nodes of each cell, by index. They are the trackers of its workspaces.
 	ListCells func() []packclient.Cluster
 }

@@ -152,7 +152,7 @@ func (s server) ReadPeerChunks(ctx context.Context, request *pb.ReadPeerChunksRe
 					if !request.GetIsAwaited() {
 						s.config.WaitForQuiet(ctx)
 					}
-					frame := s.buildFrame(u.workspace, frames[index], s.shouldCompress(request, transport.GetDeliveryRate(ctx)))
+					frame := s.buildFrame(ctx, u.workspace, frames[index], s.shouldCompress(request, transport.GetDeliveryRate(ctx)))
 					if len(frame.GetData()) > 0 {
 						frame.Index = uint32(index)
 						if failpoint.Inject(ctx, "peer.corrupt-frame", index) != nil {
@@ -212,7 +212,7 @@ func (s server) shouldCompress(request *pb.ReadPeerChunksRequest, deliveryRate u
 }
 
 // buildFrame returns the verified chunks that the workspace has of a frame. The result has no data if there is none.
-func (s server) buildFrame(workspace *cache.Workspace, hashes []chunk.Hash, isCompressed bool) outgoingFrame {
+func (s server) buildFrame(ctx context.Context, workspace *cache.Workspace, hashes []chunk.Hash, isCompressed bool) outgoingFrame {
 	key := computeFrameKey(hashes)
 	if encoded, found := s.frames.Get(key); found {
 		return outgoingFrame{PeerFrame: &pb.PeerFrame{Data: encoded}}
@@ -232,11 +232,14 @@ func (s server) buildFrame(workspace *cache.Workspace, hashes []chunk.Hash, isCo
 		return frame
 	}
 	if frame.Data = frame.buffer[:length]; isCompressed && chunk.MayCompress(content) {
-		defer pool.Put(frame.buffer)
-		frame.buffer = pool.Get(2 * chunk.MaxSize)
-		if frame.Data = chunk.Encode(frame.buffer[:0], content); len(frame.Omitted) == 0 && len(frame.Data) < len(content) {
-			s.frames.Add(key, slices.Clone(frame.Data))
-		}
+		_ = s.config.BulkLimiter.RunTask(ctx, func() error { // If ctx ends first, the frame stays uncompressed.
+			defer pool.Put(frame.buffer)
+			frame.buffer = pool.Get(2 * chunk.MaxSize)
+			if frame.Data = chunk.Encode(frame.buffer[:0], content); len(frame.Omitted) == 0 && len(frame.Data) < len(content) {
+				s.frames.Add(key, slices.Clone(frame.Data))
+			}
+			return nil
+		})
 	}
 	return frame
 }

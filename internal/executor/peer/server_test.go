@@ -87,12 +87,12 @@ func TestFrameIsCompressedOnceAndOnlyOnRequest(t *testing.T) {
 		chunkCount                int
 		isRequested, isCompressed bool
 	}{{3, false, false}, {3, true, true}, {3, false, false}, {2, false, false}, {2, true, true}, {2, false, true}} {
-		frame := s.buildFrame(workspace, hashes[:expected.chunkCount], expected.isRequested)
+		frame := s.buildFrame(t.Context(), workspace, hashes[:expected.chunkCount], expected.isRequested)
 		require.Equal(t, expected.isCompressed, len(frame.GetData()) < chunk.MaxSize, "step %d", step)
 		decoded, err := decodeFrame(frame.PeerFrame, refs[:expected.chunkCount], nil)
 		require.NoError(t, err)
 		require.Equal(t, contents[:2], decoded)
 		clear(frame.buffer) // The cached frame must not be in a buffer that the pool reuses.
 	}
-	require.Empty(t, s.buildFrame(workspace, hashes[2:], false).GetData())
+	require.Empty(t, s.buildFrame(t.Context(), workspace, hashes[2:], false).GetData())
 }
