@@ -406,24 +406,26 @@ func (f *fixture) readCapture(capture *snapshot.Capture) tree.Listing {
 	return listing
 }
 
-// measureCounter returns by how much function raises the sum of a counter's series.
-func (f *fixture) measureCounter(name string, function func()) int {
+// readCounter returns the sum of a counter's series.
+func (f *fixture) readCounter(name string) (sum int) {
 	metrics.Handler() // This registers the counters.
-	getSum := func() (sum float64) {
-		families, err := prometheus.DefaultGatherer.Gather()
-		require.NoError(f, err)
-		for _, family := range families {
-			for _, metric := range family.GetMetric() {
-				if family.GetName() == name {
-					sum += metric.GetCounter().GetValue()
-				}
+	families, err := prometheus.DefaultGatherer.Gather()
+	require.NoError(f, err)
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == name {
+				sum += int(metric.GetCounter().GetValue())
 			}
 		}
-		return sum
 	}
-	before := getSum()
+	return sum
+}
+
+// measureCounter returns by how much function raises the sum of a counter's series.
+func (f *fixture) measureCounter(name string, function func()) int {
+	before := f.readCounter(name)
 	function()
-	return int(getSum() - before)
+	return f.readCounter(name) - before
 }
 
 func writeFile(path, content string) error {

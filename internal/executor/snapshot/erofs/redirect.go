@@ -2,7 +2,6 @@ package erofs
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
@@ -26,14 +25,12 @@ const (
 	metaboxNidFlag, metaboxNumberFlag = 1 << 63, 1 << 31
 	// maxMetaboxBytes keeps nids below metaboxNumberFlag.
 	maxMetaboxBytes = metaboxNumberFlag * nidUnit
-	// metaboxNid is the last slot of the block of the root, whose inline data takes at most half of that.
-	metaboxNid = (BlockSize - inodeSize) / nidUnit
+	// MetaboxNid is the last slot of the block of the root, whose inline data takes at most half of that.
+	MetaboxNid = (BlockSize - inodeSize) / nidUnit
 	// deviceIDOffset is that of the low byte of the device ID in a chunk index.
 	deviceIDOffset = 2
 	// maxRedirectBytes bounds one write of the image.
 	maxRedirectBytes = 1 << 20
-	// handleType is FILEID_INO64_GEN.
-	handleType = 0x81
 )
 
 // Redirects describes the direct devices of an image.
@@ -83,18 +80,11 @@ func (l *Layout) prepareRedirects() {
 // writeMetabox adds the metabox to the header. It starts at rootBlock, so an inode has the same nid in it.
 func (l *Layout) writeMetabox(rootBlock uint32) {
 	l.image.Redirects.metaboxOffset = int64(rootBlock) * BlockSize
-	inode{mode: unix.S_IFREG | 0o400, size: l.getMetaboxSize(), union: rootBlock}.encode(l.image.header[rootBlock*BlockSize+metaboxNid*nidUnit:], 0)
+	inode{mode: unix.S_IFREG | 0o400, size: l.getMetaboxSize(), union: rootBlock}.encode(l.image.header[rootBlock*BlockSize+MetaboxNid*nidUnit:], 0)
 	superblock := l.image.header[superblockOffset:]
 	superblock[13] = 1 // The extension has 16 bytes.
 	littleEndian.PutUint32(superblock[80:], littleEndian.Uint32(superblock[80:])|featureMetabox)
-	littleEndian.PutUint64(superblock[128:], metaboxNid)
-}
-
-// GetMetaboxHandle returns the handle by which a mounted image with direct devices opens its metabox.
-func GetMetaboxHandle() unix.FileHandle {
-	words := make([]byte, 12) // The high and low half of the nid, and a generation.
-	binary.NativeEndian.PutUint32(words[4:], metaboxNid)
-	return unix.NewFileHandle(handleType, words)
+	littleEndian.PutUint64(superblock[128:], MetaboxNid)
 }
 
 // A RedirectTable lists the chunk indexes that name one incomplete segment.

@@ -10,12 +10,32 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
 )
 
 // cloneMount returns a detached bind mount of a descriptor's directory.
 func cloneMount(descriptor int) (int, error) {
 	clone, err := unix.OpenTree(descriptor, "", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_EMPTY_PATH)
 	return clone, os.NewSyscallError("open_tree", err)
+}
+
+// openImageRoot returns the descriptor of a mounted image that openImageFile needs.
+func openImageRoot(mount int) (int, error) {
+	root, err := unix.Openat(mount, ".", unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	return root, os.NewSyscallError("open the root of an image", err)
+}
+
+func openImageFile(root int, nid uint64) (*os.File, error) {
+	descriptor, err := unix.OpenByHandleAt(root, erofs.NewHandle(nid), unix.O_RDONLY|unix.O_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("open nid %d of an image: %w", nid, err)
+	}
+	return os.NewFile(uintptr(descriptor), "image file"), nil
+}
+
+// evictPages drops the whole pages in a range. A length of 0 means the rest of the file. A failure only keeps them.
+func evictPages(file *os.File, offset, length int64) {
+	_ = unix.Fadvise(int(file.Fd()), offset, length, unix.FADV_DONTNEED)
 }
 
 // reconfigure remounts a mount's superblock. The flag "ro" or "rw" applies to all of its mounts in all namespaces.

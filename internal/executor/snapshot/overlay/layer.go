@@ -45,8 +45,10 @@ type layer struct {
 	switchingDevices []string
 	// redirector is nil unless chunks leave the wrappers as they arrive.
 	redirector *redirector
-	pages      pageDropper
-	mount      int
+	// A scan makes two copies of each byte. segmentPages drops that of the segments that were on disk, and without those imagePages may drop the image's.
+	segmentPages, wrapperPages pageDropper
+	imagePages                 *recycledImage
+	mount                      int
 	// imageFiles starts with the image. The others are the wrappers' image and the converted indexes.
 	imageFiles []*imageFile
 	// loopDevice is the image's device if loop devices are in use.
@@ -106,6 +108,7 @@ type layerFactory struct {
 	switchesVirtualFiles bool
 	// redirectsChunks is set if the kernel has passed checkRedirect.
 	redirectsChunks bool
+	recycler        pageRecycler
 	background      *background
 }
 
@@ -129,16 +132,35 @@ func (f *layerFactory) createLayer(layout *erofs.Layout, digest manifest.Digest,
 		l.redirector = newRedirector(file.file, image.Redirects, incompleteSegments)
 	}
 	if err := f.mountImage(l, image.Devices, source); err != nil {
-		l.pages.close()
+		l.stopTasks()
 		l.releaseImageFiles()
 		return nil, err
 	}
 	l.referenceCount.Store(1)
-	l.pages.start()
-	if l.redirector != nil {
-		l.redirector.start(l.mount, &f.background.redirects)
-	}
+	f.startTasks(l, layout)
 	return l, nil
+}
+
+// startTasks starts the work that makes reads of a mounted layer cheaper.
+func (f *layerFactory) startTasks(l *layer, layout *erofs.Layout) {
+	var redirected <-chan struct{}
+	if l.redirector != nil {
+		redirected = l.redirector.start(l.mount, &f.background.redirects)
+	}
+	l.wrapperPages.start(redirected)
+	l.segmentPages.start(nil)
+	readsSegmentFiles := !f.usesLoopDevices && (l.deviceServer.IsZero() || l.redirector != nil)
+	if readsSegmentFiles && len(l.segmentPages.files) == 0 {
+		l.imagePages = f.recycler.addImage(l.mount, layout, l.entryCount)
+	}
+}
+
+// stopTasks must precede the close of the layer's mount and image files. The tasks need not have started.
+func (l *layer) stopTasks() {
+	l.segmentPages.close()
+	l.wrapperPages.close()
+	l.redirector.close()
+	l.imagePages.close()
 }
 
 // mountImage sets the fields of l that describe its mount and its devices.
@@ -163,7 +185,7 @@ func (f *layerFactory) mountImage(l *layer, deviceNames []string, source snapsho
 		if opened = append(opened, file); isVirtual {
 			l.deviceServer = source.GetDeviceServer()
 		} else {
-			l.pages.addFile(file)
+			l.segmentPages.addFile(file)
 		}
 		if f.usesLoopDevices || isVirtual && f.switchesVirtualFiles {
 			if file, err = attachLoopDevice(file, offset, isVirtual); err != nil {
@@ -195,7 +217,7 @@ func (f *layerFactory) mountImage(l *layer, deviceNames []string, source snapsho
 		defer restoreReadahead()
 		for index, wrapper := range wrappers {
 			files[virtualIndexes[index]], opened = wrapper, append(opened, wrapper)
-			l.pages.addFile(wrapper)
+			l.wrapperPages.addFile(wrapper)
 		}
 	}
 	for _, file := range files {
@@ -225,8 +247,7 @@ func (f *layerFactory) openMount(l *layer) (int, error) {
 func (f *layerFactory) release(layers ...*layer) {
 	for _, l := range layers {
 		if l.referenceCount.Add(-1) == 0 {
-			l.pages.close()
-			l.redirector.close()
+			l.stopTasks()
 			l.releaseImageFiles()
 			f.background.closeMount(l.mount)
 		}

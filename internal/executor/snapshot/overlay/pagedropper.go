@@ -57,7 +57,8 @@ func countResidentBytes(file *os.File, offset, length int64) (int64, error) {
 	return int64(stat.Cache) * int64(os.Getpagesize()), err
 }
 
-func (d *pageDropper) start() {
+// start drops all pages and stops polling once unused is closed, which means that the image no longer reads the files. It may be nil.
+func (d *pageDropper) start(unused <-chan struct{}) {
 	if len(d.files) == 0 {
 		return
 	}
@@ -68,6 +69,11 @@ func (d *pageDropper) start() {
 		for interval := dropInterval; ; {
 			select {
 			case <-ctx.Done():
+				return
+			case <-unused:
+				for _, w := range d.files {
+					evictPages(w.file, 0, 0)
+				}
 				return
 			case <-time.After(interval):
 			}

@@ -82,27 +82,26 @@ func (r *redirector) listSegments() []snapshot.IncompleteSegment {
 }
 
 func openMetabox(mount int) (*os.File, error) {
-	root, err := unix.Openat(mount, ".", unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	root, err := openImageRoot(mount)
 	if err != nil {
-		return nil, os.NewSyscallError("open the root of an image", err)
+		return nil, err
 	}
 	defer unix.Close(root)
-	descriptor, err := unix.OpenByHandleAt(root, erofs.GetMetaboxHandle(), unix.O_RDONLY|unix.O_CLOEXEC)
-	if err != nil {
-		return nil, os.NewSyscallError("open the metabox of an image", err)
-	}
-	return os.NewFile(uintptr(descriptor), "metabox"), nil
+	return openImageFile(root, erofs.MetaboxNid)
 }
 
 // start takes the mount of the image. The work that grows with the image is done in a goroutine of tasks, which ends with close.
-func (r *redirector) start(mount int, tasks *sync.WaitGroup) {
+// The returned channel is closed at its end.
+func (r *redirector) start(mount int, tasks *sync.WaitGroup) <-chan struct{} {
 	var err error
 	if r.metabox, err = openMetabox(mount); err != nil {
 		slog.Warn("a layer reads all content through loop devices", "error", err)
 		r.redirects, r.segments = nil, nil
-		return
+		return nil
 	}
+	done := make(chan struct{})
 	tasks.Go(func() {
+		defer close(done)
 		r.watchSegments()
 		for r.evictStalePages() {
 			<-r.wake
@@ -115,6 +114,7 @@ func (r *redirector) start(mount int, tasks *sync.WaitGroup) {
 		}
 		r.close()
 	})
+	return done
 }
 
 func (r *redirector) watchSegments() {
@@ -190,11 +190,6 @@ func (r *redirector) evictAllPages() bool {
 	evictPages(r.metabox, 0, 0)
 	residentBytes, _ := countResidentBytes(r.metabox, 0, 0)
 	return residentBytes > 0
-}
-
-// evictPages drops the whole pages in a range. A length of 0 means the rest of the file. A failure only keeps them.
-func evictPages(file *os.File, offset, length int64) {
-	_ = unix.Fadvise(int(file.Fd()), offset, length, unix.FADV_DONTNEED)
 }
 
 // close must precede the close of the image file and of its mount, so that it is not the last one of the mount. r may be nil.
