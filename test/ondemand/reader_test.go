@@ -145,8 +145,14 @@ func (p *process) readStacks() (stacks []byte) {
 	return stacks
 }
 
-// waitUntilBlocked returns once each process waits for a page.
+// waitUntilBlocked returns once each process waits for a page. That can be a page of its own executable.
 func (f *fixture) waitUntilBlocked(processes ...*process) {
+	f.Helper()
+	f.waitUntilBlockedIn("", processes...)
+}
+
+// waitUntilBlockedIn returns once each process waits for a page below a kernel function whose name has functionPrefix.
+func (f *fixture) waitUntilBlockedIn(functionPrefix string, processes ...*process) {
 	f.Helper()
 	for _, p := range processes {
 		testcluster.WaitUntil(f, fmt.Sprintf("%q waits for content", p.Args), func() bool {
@@ -154,7 +160,7 @@ func (f *fixture) waitUntilBlocked(processes ...*process) {
 				require.FailNow(f, "a process exited without its content", "%q: %s", p.Args, &p.output)
 			}
 			stacks := p.readStacks()
-			return bytes.Contains(stacks, []byte("folio_wait_bit")) && bytes.Contains(stacks, []byte("filemap_"))
+			return bytes.Contains(stacks, []byte("folio_wait_bit")) && bytes.Contains(stacks, []byte("filemap_")) && bytes.Contains(stacks, []byte(functionPrefix))
 		})
 	}
 }

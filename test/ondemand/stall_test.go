@@ -32,7 +32,7 @@ func TestWaitingRunsBlockNoOtherMount(t *testing.T) {
 			f.startProcess("truncate", "--size=+1", getPath(1)), // Its metadata was copied up before.
 		}
 		executable := f.startProcess("sh", "-c", `"$0"; true`, getPath(2))
-		f.waitUntilBlocked(waiting...)
+		f.waitUntilBlockedIn("ovl_copy_up", waiting...)
 
 		ctx, cancel := context.WithTimeout(f.Context(), testcluster.WaitTimeout)
 		defer cancel()
@@ -45,7 +45,7 @@ func TestWaitingRunsBlockNoOtherMount(t *testing.T) {
 		_, err = running.Rebase(ctx, other.Path, client.RebaseOptions{})
 		require.NoError(f, err)
 		require.NoError(f, running.Unmount(ctx, other.Path, client.UnmountOptions{}))
-		f.waitUntilBlocked(waiting...)
+		f.waitUntilBlockedIn("ovl_copy_up", waiting...)
 		require.True(f, executable.isRunning())
 		f.executor.Resume()
 		f.requireExit(append(waiting, executable), 0)
