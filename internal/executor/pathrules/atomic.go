@@ -65,6 +65,6 @@ func (r *Rules) MemoizeAtomic(isInstalled func(directory string) bool) func(targ
 			classifier = r.NewClassifier(nil, manifest.Tree{})
 			classifier.IsInstalled = isInstalled
 		}
-		return classifier.Classify(target).Group != nil
+		return classifier.findPathGroup(target) != nil
 	}
 }

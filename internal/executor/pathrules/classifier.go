@@ -72,12 +72,18 @@ func (r *Rules) NewClassifier(readHeader HeaderReader, trees ...manifest.Tree) *
 
 // Classify returns the class of target.
 func (c *Classifier) Classify(target string) Class {
-	parent, name := manifest.SplitPath(target)
-	directory, class := c.classifyDirectory(parent), c.FindRole(target)
-	if class.Group = directory.group; class.Group == nil {
-		class.Group = c.findGroup(directory, name, c.isOnlyDirectory(target))
-	}
+	class := c.FindRole(target)
+	class.Group = c.findPathGroup(target)
 	return class
+}
+
+func (c *Classifier) findPathGroup(target string) *Group {
+	parent, name := manifest.SplitPath(target)
+	directory := c.classifyDirectory(parent)
+	if directory.group != nil {
+		return directory.group
+	}
+	return c.findGroup(directory, name, c.isOnlyDirectory(target))
 }
 
 // FindRole returns the class of target without its group. It reads no header but that of a sidecar's main file.

@@ -317,7 +317,7 @@ func (c *commit) runSteps(steps ...func() error) error {
 	return cmp.Or(errs...)
 }
 
-// buildSavedTree returns savedTree with the changes applied, as an edit of the captured tree.
+// buildSavedTree returns savedTree with the changes applied, as an edit of the captured tree, unless most differences stay unsaved.
 // The next capture derives from that too, so comparing the two will cost only what is new by then.
 func (c *commit) buildSavedTree() manifest.Tree {
 	var unsaved []manifest.Entry
@@ -328,6 +328,13 @@ func (c *commit) buildSavedTree() manifest.Tree {
 		}
 		if len(remaining) == 0 || remaining[0].GetPath() != before.Path {
 			unsaved = append(unsaved, before)
+		}
+		if len(unsaved) > len(c.changes) {
+			saved := make([]manifest.Entry, len(c.changes))
+			for index, change := range c.changes {
+				saved[index] = c.capture.Tree.Get(change.GetPath())
+			}
+			return c.savedTree.Apply(saved)
 		}
 	}
 	return c.capture.Tree.Apply(unsaved)
