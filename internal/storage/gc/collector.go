@@ -245,7 +245,7 @@ func (c *Collector) forcePass(ctx context.Context, workspaceID id.Workspace, fre
 	policy := retry.Policy{InitialDelay: 100 * time.Millisecond, MaxDelay: time.Minute, Multiplier: 1.5, MaxAttemptCount: maxForcedAttempts}
 	err := policy.RunAttempts(ctx, func() error {
 		freedBytes, err := c.CollectWorkspace(ctx, workspaceID)
-		if freed.Add(freedBytes); errors.Is(err, errPurgeKeepsLostShard) {
+		if freed.Add(freedBytes); errors.Is(err, errPurgeKeepsLostShard) || errors.Is(err, errCompactionPostponed) {
 			return nil
 		}
 		return err

@@ -3,6 +3,8 @@ package gc
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -13,6 +15,9 @@ import (
 
 // maxReserveRoundBytes bounds the compressed bytes of a round in the reserve, unless one pack has more.
 const maxReserveRoundBytes = 8 << 20
+
+// errCompactionPostponed ends a pass on full disks that has freed all that it can. A later pass does the other rewrites.
+var errCompactionPostponed = errors.New("the remaining rewrites free no space")
 
 // A ReserveUploader is an IndexLoader that can also write packs to full disks, like packstore.Store.
 type ReserveUploader interface {
@@ -51,8 +56,10 @@ func (p *pass) compactRounds(ctx context.Context, rounds [][]*source) error {
 				return freesSpace
 			})
 		}
-		if !apierror.HasCode(err, apierror.NoSpace) || !hasReserve || len(sparse) == 0 {
+		if !apierror.HasCode(err, apierror.NoSpace) || !hasReserve {
 			return err
+		} else if len(sparse) == 0 {
+			return fmt.Errorf("%w: %w", errCompactionPostponed, err)
 		}
 		slices.SortStableFunc(sparse, func(a, b *source) int { return cmp.Compare(a.getLiveFraction(), b.getLiveFraction()) })
 		for _, round := range splitBySize(sparse, maxReserveRoundBytes, func(s *source) int { return int(s.liveBytes) }) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/packstore/packtest"
@@ -43,4 +44,22 @@ func TestFailedCompactionLeavesNoFiles(t *testing.T) {
 			}, time.Minute, 10*time.Millisecond)
 		})
 	}
+}
+
+// The inline chunks need a new pack, which frees no space. An interrupted compaction leaves such work too: small packs to merge.
+func TestCollectSucceedsOnFullDisksWithNothingToFree(t *testing.T) {
+	cluster := packtest.Start(t, 3, packstore.Config{})
+	node, content := cluster.Nodes[0], packtest.GenerateContent(1, 1000)
+	workspace, err := cluster.Publish(content, len(content.Refs), nil)
+	require.NoError(t, err)
+	for _, full := range cluster.Nodes {
+		full.Disk.UsedBytes.Store(99 << 30)
+	}
+	require.Eventually(t, func() bool { return len(node.Store.ListRunningMembers(t.Context())) == 3 }, time.Minute, time.Millisecond)
+	collector := gc.New(node.ID, cluster, node.Client, node.Store)
+	freedBytes, err := collector.Collect(t.Context(), "")
+	require.NoError(t, err)
+	require.Zero(t, freedBytes)
+	_, err = collector.CollectWorkspace(t.Context(), workspace.ID)
+	require.True(t, apierror.HasCode(err, apierror.NoSpace), "the postponed work remains: %v", err)
 }
