@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/admin/objectstore"
+	"github.com/quillfern/snapws/internal/dev/devcluster"
 	"github.com/quillfern/snapws/test/testcluster"
 	"github.com/quillfern/snapws/test/testcommand"
 )
@@ -31,22 +31,19 @@ func startS3Server(t *testing.T) string {
 		"credentials": [{"accessKey": "access", "secretKey": "secret"}]}]}`), 0o600))
 	arguments := []string{"server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
 		"-master.volumeSizeLimitMB=512", "-s3", "-s3.config=" + identities, "-s3.port.iceberg=0"}
-	var listeners []net.Listener
 	portFlags := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
-	for _, name := range portFlags {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		listeners, arguments = append(listeners, listener), append(arguments, fmt.Sprintf("-%s=%d", name, listener.Addr().(*net.TCPAddr).Port))
-	}
-	for _, listener := range listeners {
-		require.NoError(t, listener.Close())
+	// The server binds its ports over several seconds, in which the kernel could assign an ephemeral one again.
+	ports, err := devcluster.AllocatePorts(directory, len(portFlags))
+	require.NoError(t, err)
+	for index, name := range portFlags {
+		arguments = append(arguments, fmt.Sprintf("-%s=%d", name, ports[index]))
 	}
 	server := exec.CommandContext(t.Context(), binary, arguments...)
 	server.Dir, server.SysProcAttr = directory, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(t, testcommand.LogErrors(t, server).Start())
 	t.Cleanup(func() { _ = server.Wait() })
 
-	address := listeners[0].Addr().String()
+	address := fmt.Sprint("127.0.0.1:", ports[0])
 	t.Setenv("AWS_ENDPOINT_URL", "http://"+address)
 	t.Setenv("AWS_ACCESS_KEY_ID", "access")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")

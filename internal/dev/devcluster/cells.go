@@ -29,7 +29,7 @@ func (c *Cluster) ListCells() (cells [][]*Node) {
 
 // createStorageNodes creates the directories of the next count storage nodes.
 func (c *Cluster) createStorageNodes(cell, count int) (nodes []*Node, _ error) {
-	ports, err := allocatePorts(c.Directory, 2*count)
+	ports, err := AllocatePorts(c.Directory, 2*count)
 	for number := 0; err == nil && len(nodes) < count; number++ {
 		node := newNode(c.Directory, identity.Storage, number, ports[2*len(nodes)], ports[2*len(nodes)+1])
 		if err = os.Mkdir(filepath.Dir(node.DataDirectory), 0o755); os.IsExist(err) {

@@ -231,7 +231,7 @@ func (c *Cluster) replaceFlags(role identity.Role, current *[]string, flags []st
 
 func create(ctx context.Context, directory string, config Config) (_ *Cluster, err error) {
 	storageCount, executorCount := cmp.Or(config.StorageCount, DefaultNodeCount), cmp.Or(config.ExecutorCount, DefaultNodeCount)
-	ports, err := allocatePorts(directory, 2*(storageCount+executorCount+config.GatewayCount))
+	ports, err := AllocatePorts(directory, 2*(storageCount+executorCount+config.GatewayCount))
 	if err != nil {
 		return nil, err
 	}

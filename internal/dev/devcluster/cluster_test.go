@@ -14,7 +14,7 @@ func TestStoppedClustersNeverSharePorts(t *testing.T) {
 	owners := map[int]string{}
 	for range 50 {
 		directory := t.TempDir()
-		ports, err := allocatePorts(directory, blockSize+1)
+		ports, err := AllocatePorts(directory, blockSize+1)
 		require.NoError(t, err)
 		require.Greater(t, len(ports), blockSize)
 		for _, port := range ports {

@@ -41,7 +41,8 @@ func createClaimDirectory(path string) error {
 	return os.Chmod(path, 0o755)
 }
 
-func allocatePorts(clusterDirectory string, count int) ([]int, error) {
+// AllocatePorts returns at least count free ports, which stay claimed while clusterDirectory exists.
+func AllocatePorts(clusterDirectory string, count int) ([]int, error) {
 	if err := createClaimDirectory(getClaimDirectory()); err != nil {
 		return nil, err
 	}

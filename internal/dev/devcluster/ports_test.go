@@ -12,7 +12,7 @@ import (
 
 func TestUsersDoNotShareAPortBlock(t *testing.T) {
 	// The block stays claimed on this machine, so no other cluster listens on it.
-	ports, err := allocatePorts(t.TempDir(), blockSize)
+	ports, err := AllocatePorts(t.TempDir(), blockSize)
 	require.NoError(t, err)
 	parent, firstCluster := t.TempDir(), t.TempDir()
 	firstClaims, secondClaims := filepath.Join(parent, "snapws-ports-1"), filepath.Join(parent, "snapws-ports-2")
