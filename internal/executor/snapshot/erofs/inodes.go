@@ -37,14 +37,14 @@ type File struct {
 	Size int64
 }
 
-// ListFiles returns the files of at least minBytes, which is positive, in the order of their nids, after Build.
-func (l *Layout) ListFiles(minBytes int64) (files []File) {
+// ListFiles returns the files of minBytes, which is positive, to maxBytes, in the order of their nids, after Build.
+func (l *Layout) ListFiles(minBytes, maxBytes int64) (files []File) {
 	var nidFlag uint64
 	if l.image.Redirects != nil {
 		nidFlag = metaboxNidFlag
 	}
 	for _, file := range l.files {
-		if file.entry.Size >= minBytes {
+		if file.entry.Size >= minBytes && file.entry.Size <= maxBytes {
 			files = append(files, File{file.nid | nidFlag, file.entry.Size})
 		}
 	}

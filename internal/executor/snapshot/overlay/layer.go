@@ -145,7 +145,7 @@ func (f *layerFactory) createLayer(layout *erofs.Layout, digest manifest.Digest,
 func (f *layerFactory) startTasks(l *layer, layout *erofs.Layout) {
 	var redirected <-chan struct{}
 	if l.redirector != nil {
-		redirected = l.redirector.start(l.mount, &f.background.redirects)
+		redirected, l.wrapperPages.dropsPartialRegions = l.redirector.start(l.mount, &f.background.redirects), true
 	}
 	l.wrapperPages.start(redirected)
 	l.segmentPages.start(nil)

@@ -32,9 +32,11 @@ type watchedFile struct {
 
 // A pageDropper owns its files. The zero value has none.
 type pageDropper struct {
-	files  []*watchedFile
-	cancel context.CancelFunc
-	done   chan struct{}
+	files []*watchedFile
+	// dropsPartialRegions is for files that no scan reads whole, because it reads only its misses there.
+	dropsPartialRegions bool
+	cancel              context.CancelFunc
+	done                chan struct{}
 }
 
 // addFile takes a descriptor of its own, unless file is small or mostly cached: those pages serve other images, and cost a reader nothing.
@@ -79,7 +81,7 @@ func (d *pageDropper) start(unused <-chan struct{}) {
 			}
 			interval = idleInterval
 			for _, w := range d.files {
-				if w.dropReadRegions() {
+				if w.dropReadRegions(d.dropsPartialRegions) {
 					interval = dropInterval
 				}
 			}
@@ -99,7 +101,7 @@ func (d *pageDropper) close() {
 }
 
 // dropReadRegions makes one pass, and reports whether it found regions for the next. A failure only keeps pages.
-func (w *watchedFile) dropReadRegions() bool {
+func (w *watchedFile) dropReadRegions(dropsPartialRegions bool) bool {
 	for _, offset := range w.readOffsets {
 		evictPages(w.file, offset, regionBytes)
 		w.residentBytes = -1 // Reads may have added as much as this drops.
@@ -110,7 +112,7 @@ func (w *watchedFile) dropReadRegions() bool {
 		return false
 	}
 	for offset := int64(0); offset < w.size; offset += regionBytes {
-		if byteCount, _ := countResidentBytes(w.file, offset, regionBytes); byteCount >= minResidentBytes {
+		if byteCount, _ := countResidentBytes(w.file, offset, regionBytes); byteCount >= minResidentBytes || byteCount > 0 && dropsPartialRegions {
 			w.readOffsets = append(w.readOffsets, offset)
 		}
 	}

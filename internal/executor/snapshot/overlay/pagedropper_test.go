@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestDropperStopsPollingUnusedFiles(t *testing.T) {
@@ -16,4 +17,21 @@ func TestDropperStopsPollingUnusedFiles(t *testing.T) {
 	defer dropper.close()
 	close(unused)
 	<-dropper.done
+}
+
+func TestPartlyCachedRegionCountsAsReadOnlyOnRequest(t *testing.T) {
+	descriptor, err := unix.MemfdCreate("wrapper", unix.MFD_CLOEXEC) // The kernel cannot evict its pages without swap space.
+	require.NoError(t, err)
+	file := os.NewFile(uintptr(descriptor), "wrapper")
+	defer file.Close()
+	_, err = file.WriteAt([]byte{1}, regionBytes)
+	require.NoError(t, err)
+	if _, err := countResidentBytes(file, 0, 0); err != nil {
+		t.Skip("this test needs cachestat: ", err)
+	}
+	for dropsPartialRegions, expectedOffsets := range map[bool][]int64{false: nil, true: {regionBytes}} {
+		watched := watchedFile{file: file, size: 2 * regionBytes}
+		watched.dropReadRegions(dropsPartialRegions)
+		require.Equal(t, expectedOffsets, watched.readOffsets)
+	}
 }

@@ -19,6 +19,8 @@ import (
 const (
 	// minRecycledFileBytes selects a fifth of a typical workspace's files, with 87% of its bytes.
 	minRecycledFileBytes = 16 << 10
+	// A file above maxRecycledFileBytes keeps its pages. The device server may have served all of it, and then dropped the segment's copy.
+	maxRecycledFileBytes = 32 << 20
 	// eventInterval lets events accumulate, because a wake-up for each would cost the reader more than the event does.
 	eventInterval = 4 * time.Millisecond
 	// groupIdleInterval bounds how long the group outlives its last image.
@@ -65,7 +67,7 @@ type recycledImage struct {
 
 // addImage returns nil if the image at mount is too small, or cannot be watched.
 func (r *pageRecycler) addImage(mount int, layout *erofs.Layout, entryCount int) *recycledImage {
-	i := &recycledImage{recycler: r, files: layout.ListFiles(minRecycledFileBytes), remainingEventCount: maxEventsPerEntry * entryCount}
+	i := &recycledImage{recycler: r, files: layout.ListFiles(minRecycledFileBytes, maxRecycledFileBytes), remainingEventCount: maxEventsPerEntry * entryCount}
 	for _, file := range i.files {
 		i.unreadBytes += file.Size
 	}
