@@ -46,3 +46,11 @@ The runtime then polls the network only every 10 ms, and queues each goroutine o
 
 The permanent spare processor slows a full read by about a tenth on one core. Batches then finish one by one, so the readers catch up and miss five times as often. Full reads set the p99, which is why the limit is temporary.
 Beside a full read of the same workspace, the light run went from 1.7 to 1.8 s to 1.4 to 1.7.
+
+## Not built
+
+| option | why not |
+| --- | --- |
+| Replies that splice the segment's pages, without a copy | With redirects only misses reach the server. On loop devices that copy is 89 ms of a full read's 3.6 processor seconds, and `splice(2)` has no `RWF_NOWAIT`, so each reply would need a `cachestat` first. |
+| A first miss fetches its whole file | Under 1% of the benchmark's files have a second chunk, and read-ahead starts at the third. |
+| Storage decodes a frame only up to the chunk | The disk read, not the decoding, is most of its time. Smaller frames would shorten both, and compress worse. |

@@ -208,6 +208,7 @@ func (c *Client) dialServer(deadline time.Time) ([]Inherited, error) {
 		_ = socket.SetWriteBuffer(size) // The kernel raises size to its minimum.
 	}
 	session := newSession(c, newConnection(socket))
+	defer close(session.handshakeDone)
 	inherited, err := session.readHandshake(deadline)
 	if err != nil {
 		session.close()

@@ -32,7 +32,7 @@ type Session struct {
 	// ctx ends with the connection.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// handshakeDone is closed once the inherited files are known.
+	// handshakeDone is closed once the inherited files are known, and the client reports its fills to this session.
 	handshakeDone chan struct{}
 	// retainMutex keeps a segment's release apart from the opening of its file.
 	retainMutex sync.Mutex
@@ -80,7 +80,6 @@ func (s *Session) openInRoot(segmentID ID, flags int) (descriptor int, err error
 }
 
 func (s *Session) readHandshake(deadline time.Time) (inherited []Inherited, err error) {
-	defer close(s.handshakeDone)
 	for err = s.connection.SetReadDeadline(deadline); err == nil && s.root == nil; {
 		var event pb.DeviceEvent
 		var files []*os.File

@@ -1,8 +1,6 @@
 package device
 
 import (
-	"errors"
-	"net"
 	"os"
 	"slices"
 	"testing"
@@ -14,18 +12,43 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// The kernel truncates the descriptors that exceed the buffer, as it does those beyond RLIMIT_NOFILE.
-func TestSessionSurvivesTruncatedDescriptors(t *testing.T) {
+func newConnectionPair(t *testing.T) (connections [2]*connection) {
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	require.NoError(t, err)
-	var connections [2]*connection
 	for index, socket := range sockets {
-		file := os.NewFile(uintptr(socket), "socket")
-		connection, err := net.FileConn(file)
-		require.NoError(t, errors.Join(err, file.Close()))
-		defer connection.Close()
-		connections[index] = newConnection(connection.(*net.UnixConn))
+		connections[index], err = newFileConnection(os.NewFile(uintptr(socket), "socket"))
+		require.NoError(t, err)
+		t.Cleanup(func() { connections[index].Close() })
 	}
+	return connections
+}
+
+// The socket takes some requests at once, and the others wait in the queue.
+func TestRequestsOfEachSenderArriveInOrder(t *testing.T) {
+	const senderCount, requestCount = 4, 500
+	connections := newConnectionPair(t)
+	require.NoError(t, connections[1].SetWriteBuffer(1))
+	session := newSession(nil, connections[1])
+	for sender := range int64(senderCount) {
+		go func() {
+			for index := range int64(requestCount) {
+				session.sendRequest(&pb.DeviceRequest{Operation: &pb.DeviceRequest_Fill{Fill: &pb.DeviceRange{Offset: sender, Length: index}}})
+			}
+		}()
+	}
+	var receivedCounts [senderCount]int64
+	for range senderCount * requestCount {
+		var request pb.DeviceRequest
+		_, err := connections[0].receiveMessage(&request)
+		require.NoError(t, err)
+		require.Equal(t, receivedCounts[request.GetFill().GetOffset()], request.GetFill().GetLength())
+		receivedCounts[request.GetFill().GetOffset()]++
+	}
+}
+
+// The kernel truncates the descriptors that exceed the buffer, as it does those beyond RLIMIT_NOFILE.
+func TestSessionSurvivesTruncatedDescriptors(t *testing.T) {
+	connections := newConnectionPair(t)
 	server, session := connections[0], newSession(&Client{isClosed: true}, connections[1])
 	go session.receiveEvents()
 	reply := make(chan struct{}, 1)
