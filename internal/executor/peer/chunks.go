@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	pool "github.com/libp2p/go-buffer-pool"
 
 	"github.com/quillfern/snapws/internal/cluster/packclient"
 	"github.com/quillfern/snapws/internal/format/chunk"
@@ -78,10 +77,8 @@ func (d *Download) ReadChunks(ctx context.Context, request ChunkRequest, deliver
 		}
 	}
 	var busyTime time.Duration
-	buffer := pool.Get(chunk.MaxEncodedSize)
-	defer pool.Put(buffer)
 	return n.receiveFrames(ctx, func(ctx context.Context) (*connect.ServerStreamForClient[pb.PeerFrame], error) {
-		return n.getPeer(request.Source, buffer).ReadPeerChunks(ctx, message)
+		return n.getPeer(request.Source).ReadPeerChunks(ctx, message)
 	}, func(frame *pb.PeerFrame, waited time.Duration) error {
 		if message.Rank == 0 || !frame.GetStarved() {
 			busyTime += waited

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/executor/cache"
@@ -37,10 +38,19 @@ func TestOnlyTimeWithABacklogMakesARelaySlow(t *testing.T) {
 			}))
 		defer server.Close()
 		network := &Network{config: Config{Timeout: batchTimeout, StallTimeout: time.Minute}, peerClient: server.Client()}
+		network.peers, _ = lru.New[string, pbconnect.PeerServiceClient](1)
 		download := &Download{workspace: workspace, transfer: &transfer{network: network, rank: 1, ranked: make(chan struct{})}}
 		close(download.transfer.ranked)
 		return download.ReadChunks(t.Context(), ChunkRequest{Source: &pb.PeerSource{Address: server.Listener.Addr().String()}, WaitsForRelay: true}, nil)
 	}
 	require.NoError(t, readHeartbeats(true))
 	require.ErrorIs(t, readHeartbeats(false), errSlow)
+}
+
+func TestRequestsToAPeerShareItsClient(t *testing.T) {
+	network := &Network{}
+	network.peers, _ = lru.New[string, pbconnect.PeerServiceClient](peerCacheLength)
+	first := network.getPeer(&pb.PeerSource{Address: "first:1"})
+	require.NotSame(t, first, network.getPeer(&pb.PeerSource{Address: "second:1"}))
+	require.Same(t, first, network.getPeer(&pb.PeerSource{Address: "first:1"}))
 }

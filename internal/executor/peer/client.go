@@ -21,10 +21,15 @@ const (
 	maxFrameBytes  = chunk.MaxEncodedSize + 4*maxFrameChunks
 )
 
-// getPeer returns a client for one stream, which receives the data of each frame in buffer.
-func (n *Network) getPeer(source *pb.PeerSource, buffer []byte) pbconnect.PeerServiceClient {
-	return pbconnect.NewPeerServiceClient(n.peerClient, "https://"+source.GetAddress(),
-		connect.WithReadMaxBytes(maxFrameBytes), connect.WithCodec(frameCodec{buffer}))
+// getPeer reuses clients, because each has its own pool of buffers.
+func (n *Network) getPeer(source *pb.PeerSource) pbconnect.PeerServiceClient {
+	client, found := n.peers.Get(source.GetAddress())
+	if !found {
+		client = pbconnect.NewPeerServiceClient(n.peerClient, "https://"+source.GetAddress(),
+			connect.WithReadMaxBytes(maxFrameBytes), connect.WithCodec(frameCodec{}))
+		n.peers.Add(source.GetAddress(), client)
+	}
+	return client
 }
 
 // reportFailure records why source was abandoned, and returns its name if the tracker should stop offering it.

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	pool "github.com/libp2p/go-buffer-pool"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -10,15 +11,15 @@ import (
 // frameDataField is the number of pb.PeerFrame.Data, which senders encode first.
 const frameDataField = 1
 
-// frameCodec is Connect's binary codec for one stream of pb.PeerFrame. Each frame's Data is valid until the next is received,
-// because it reuses buffer. An allocation for each would make the garbage collector run in proportion to the bytes.
-type frameCodec struct{ buffer []byte }
+// frameCodec is Connect's binary codec for a client that receives pb.PeerFrame. It takes each frame's Data from the pool, to which
+// receiveFrames returns it. An allocation for each would make the garbage collector run in proportion to the bytes.
+type frameCodec struct{}
 
 func (frameCodec) Name() string { return "proto" }
 
 func (frameCodec) Marshal(message any) ([]byte, error) { return proto.Marshal(message.(proto.Message)) }
 
-func (c frameCodec) Unmarshal(encoded []byte, message any) error {
+func (frameCodec) Unmarshal(encoded []byte, message any) error {
 	frame := message.(*pb.PeerFrame)
 	number, wireType, tagLength := protowire.ConsumeTag(encoded)
 	if number != frameDataField || wireType != protowire.BytesType {
@@ -28,6 +29,6 @@ func (c frameCodec) Unmarshal(encoded []byte, message any) error {
 	if length < 0 {
 		return protowire.ParseError(length)
 	}
-	frame.Data = append(c.buffer[:0], data...)
+	frame.Data = append(pool.Get(len(data))[:0], data...)
 	return proto.UnmarshalOptions{Merge: true}.Unmarshal(encoded[tagLength+length:], frame)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	pool "github.com/libp2p/go-buffer-pool"
 
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -22,7 +23,7 @@ var (
 )
 
 // receiveFrames passes each frame to handle, with how long it was waited for. Time spent
-// in handle counts against no timeout.
+// in handle counts against no timeout, and handle must not keep a frame's data.
 func (n *Network) receiveFrames(
 	ctx context.Context, open func(context.Context) (*connect.ServerStreamForClient[pb.PeerFrame], error), handle func(*pb.PeerFrame, time.Duration) error,
 ) error {
@@ -46,7 +47,7 @@ func (n *Network) receiveFrames(
 		if err = handle(stream.Msg(), waited); err == nil && waitedForData > dataTimeout {
 			err = fmt.Errorf("%w: no data for %v", errStalled, dataTimeout)
 		}
-		if err != nil {
+		if pool.Put(stream.Msg().GetData()); err != nil {
 			cancel(err) // Otherwise closing the stream would drain it.
 			return err
 		}

@@ -29,6 +29,7 @@ import (
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/platform/bulkwork"
 	"github.com/quillfern/snapws/internal/platform/metrics"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
 
 const (
@@ -38,6 +39,8 @@ const (
 	maxUploadCount = 64
 	// frameCacheLength bounds the frames that were recently received or compressed, and are sent again as they are.
 	frameCacheLength = 512
+	// peerCacheLength bounds the peers whose clients are reused.
+	peerCacheLength = 64
 )
 
 var (
@@ -78,6 +81,7 @@ type Config struct {
 type Network struct {
 	config                    Config
 	trackerClient, peerClient *http.Client
+	peers                     *lru.Cache[string, pbconnect.PeerServiceClient] // By address.
 	health                    *health.Tracker
 	session                   uint64
 	uploadSlots               *semaphore.Weighted
@@ -99,6 +103,7 @@ type Network struct {
 // NewNetwork returns a Network. Run keeps the trackers informed.
 func NewNetwork(config Config) *Network {
 	frames, _ := lru.New[chunk.Hash, []byte](frameCacheLength) // It fails only for a length below 1.
+	peers, _ := lru.New[string, pbconnect.PeerServiceClient](peerCacheLength)
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.StallTimeout = cmp.Or(config.StallTimeout, config.Timeout)
 	limit := rate.Inf
@@ -108,8 +113,8 @@ func NewNetwork(config Config) *Network {
 	return &Network{
 		config: config, health: health.NewTracker(config.ListCells()[0]), session: rand.Uint64(), frames: frames, announceNow: make(chan struct{}, 1),
 		trackerClient: cmp.Or(config.TrackerClient, transport.NewClient(config.Identity, identity.Storage)),
-		peerClient:    transport.NewClient(config.Identity, identity.Executor),
-		uploadSlots:   semaphore.NewWeighted(maxUploadCount), uploadLimiter: rate.NewLimiter(limit, chunk.MaxEncodedSize),
+		peerClient:    transport.NewClient(config.Identity, identity.Executor), peers: peers,
+		uploadSlots: semaphore.NewWeighted(maxUploadCount), uploadLimiter: rate.NewLimiter(limit, chunk.MaxEncodedSize),
 		transfers: make(map[id.Workspace]*transfer), trackers: make(map[string]*trackerState), unsentHints: make(map[id.Workspace][]uint64),
 	}
 }

@@ -48,16 +48,8 @@ func FuzzFrameCodecAgreesWithProtobuf(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var expected, actual pb.PeerFrame
-		expectedErr, err := proto.Unmarshal(encoded, &expected), frameCodec{make([]byte, 16)}.Unmarshal(encoded, &actual)
+		expectedErr, err := proto.Unmarshal(encoded, &expected), frameCodec{}.Unmarshal(encoded, &actual)
 		require.Equal(t, expectedErr == nil, err == nil, "%v, %v", expectedErr, err)
 		require.True(t, err != nil || proto.Equal(&expected, &actual))
 	})
-}
-
-func TestFrameCodecReusesItsBuffer(t *testing.T) {
-	encoded, err := proto.Marshal(&pb.PeerFrame{Data: []byte("data"), Index: 1})
-	require.NoError(t, err)
-	codec, frame := frameCodec{make([]byte, 16)}, &pb.PeerFrame{}
-	require.NoError(t, codec.Unmarshal(encoded, frame))
-	require.Same(t, &codec.buffer[0], &frame.Data[0])
 }
