@@ -150,7 +150,8 @@ func (m *miss) readChunks(arrived context.Context) error {
 		for _, source := range m.peers {
 			if refs := m.selectMissing(m.refs); len(refs) > 0 && arrived.Err() == nil {
 				deliver := countDelivered(&m.usage.peerBytes, m.deliver)
-				_ = m.download.shared.Load().ReadChunks(arrived, peer.ChunkRequest{Source: source, Refs: refs}, deliver) // Storage's error counts.
+				request := peer.ChunkRequest{Source: source, Refs: refs, IsAwaited: true}
+				_ = m.download.shared.Load().ReadChunks(arrived, request, deliver) // Storage's error counts.
 			}
 		}
 	})
