@@ -272,6 +272,10 @@ func BenchmarkColdRun(b *testing.B) {
 	allFiles := f.listAllFiles()
 	for mode := range strings.SplitSeq(*modes, ",") {
 		random := rand.New(rand.NewPCG(*seed, 0))
+		f.runScenario(b, mode+"/mount", func(b *testing.B) {
+			f.emptyExecutor(b)
+			f.measureStep(b, f.outbound, func() { f.mountWorkspace(b, "ws", mode) })
+		})
 		f.runScenario(b, mode+"/light", func(b *testing.B) {
 			f.emptyExecutor(b)
 			indexes := random.Perm(f.spec.FileCount)[:lightFileCount]

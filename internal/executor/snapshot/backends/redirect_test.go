@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -86,13 +88,22 @@ func (b *incompleteBase) fillChunk(filled paddedChunk) error {
 	return nil
 }
 
-// createIncompleteBase skips the test on a kernel without wrappers. The source has a large file twice, so several indexes name its chunks.
 func (f *fixture) createIncompleteBase(fileCount int) (_ *incompleteBase, source string) {
+	source = f.createIncompleteSource(fileCount)
+	return f.importIncompleteBase(source), source
+}
+
+// createIncompleteSource skips the test on a kernel without wrappers. The source has a large file twice, so several indexes name its chunks.
+func (f *fixture) createIncompleteSource(fileCount int) (source string) {
 	if traits := f.backend.GetTraits(); traits.UsesLoopDevices || !traits.SwitchesVirtualFiles {
 		f.Skip("this kernel has no wrappers")
 	}
 	source = f.createSource("seq 100000 >large; cp large copy; ln -s large link; ln -s $(printf %03000d 0) long; : >empty")
 	require.NoError(f, tree.Generate(source+"/tree", tree.NewSpec(1, fileCount, int64(fileCount)*1000)))
+	return source
+}
+
+func (f *fixture) importIncompleteBase(source string) *incompleteBase {
 	b := &incompleteBase{testBase: f.importBase(source), serverID: id.New[id.Segment](), sparseSegments: map[string]*sparseSegment{}}
 	for path := range b.segments {
 		file, err := os.Create(path + ".sparse")
@@ -113,7 +124,7 @@ func (f *fixture) createIncompleteBase(fileCount int) (_ *incompleteBase, source
 		}
 	}
 	rand.Shuffle(len(b.chunks), func(i, j int) { b.chunks[i], b.chunks[j] = b.chunks[j], b.chunks[i] })
-	return b, source
+	return b
 }
 
 // compareUncachedFile drops the pages of a file of the mount at target before it reads them.
@@ -205,4 +216,34 @@ func TestReadsAreExactWhileChunksAreRedirected(t *testing.T) {
 	}
 	isFilled.Store(true)
 	require.NoError(t, errors.Join(readers.Wait(), compareUncached(base, source, spec.Target)))
+}
+
+// The inodes of such an image share blocks, unless they exceed their slots: with a long target or many names.
+func TestRedirectedImageShowsInodesOfEverySize(t *testing.T) {
+	for name, fileCount := range map[string]int{"spaced": 100, "compact": 4200} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, variantUnlimited)
+			source := f.createIncompleteSource(fileCount)
+			for step := range 64 {
+				directory := filepath.Join(source, fmt.Sprint("size", step))
+				require.NoError(t, errors.Join(os.Mkdir(directory, 0o755), os.Symlink(strings.Repeat("t", 1+step*step), directory+"/link")))
+				for index := range step / 2 {
+					require.NoError(t, writeFile(fmt.Sprintf("%s/%0*d", directory, 1+3*step, index), ""))
+				}
+			}
+			base := f.importIncompleteBase(source)
+			spec := f.newSpec(base.testBase)
+			spec.Base = base
+			f.mountSpec(spec)
+			require.NoError(t, tree.Compare(source, spec.Target))
+			paths := map[float64]string{}
+			require.NoError(t, filepath.WalkDir(spec.Target, func(path string, _ fs.DirEntry, err error) error {
+				var stat unix.Stat_t
+				err = errors.Join(err, unix.Lstat(path, &stat))
+				require.Empty(t, paths[float64(stat.Ino)], "%q has the number of another path", path)
+				paths[float64(stat.Ino)] = path
+				return err
+			}))
+		})
+	}
 }

@@ -3,7 +3,7 @@
 //
 // The go-erofs writer cannot spread one file over several devices, which every
 // partly changed file needs; see journal/lower-layer.md. The format is that of
-// fs/erofs/erofs_fs.h in Linux, using no feature newer than 5.16 but for the metabox of redirect.go.
+// fs/erofs/erofs_fs.h in Linux, using no feature newer than 5.16 but for that of metabox.go.
 package erofs
 
 import (
@@ -79,6 +79,9 @@ type Image struct {
 	header, body []byte
 	extents      []extent
 	bodyOffset   int64
+	// blockMap is that of a metabox, and belongs at blockMapOffset of the image file.
+	blockMap       []byte
+	blockMapOffset int64
 	// Devices lists the segments in the order in which the mount must name them.
 	Devices []string
 	// EntryCount is the number of inodes besides the root.
@@ -88,6 +91,7 @@ type Image struct {
 }
 
 // An extent is the part of Image.body from offset to the next extent. It belongs at address, which is relative to Image.bodyOffset.
+// The blocks of the addresses ascend. Within a block of a metabox, the addresses need not.
 type extent struct {
 	offset  int
 	address int64
@@ -96,16 +100,24 @@ type extent struct {
 // Write writes the image to an empty file, which becomes sparse.
 func (i Image) Write(file io.WriterAt) error {
 	const maxWriteBytes = 1 << 20
-	buffer, bufferAddress := slices.Clone(i.header), -i.bodyOffset
+	if _, err := file.WriteAt(i.blockMap, i.blockMapOffset); err != nil {
+		return err
+	}
+	if _, err := file.WriteAt(i.header, 0); err != nil {
+		return err
+	}
+	buffer, bufferAddress := make([]byte, 0, min(2*len(i.body), maxWriteBytes+2*BlockSize)), int64(0)
 	for index, current := range i.extents {
-		gap := current.address - bufferAddress - int64(len(buffer))
-		if gap >= BlockSize || len(buffer) >= maxWriteBytes {
+		blockAddress := current.address &^ (BlockSize - 1)
+		if gap := blockAddress - bufferAddress - int64(len(buffer)); gap >= BlockSize || gap >= 0 && len(buffer) >= maxWriteBytes {
 			if _, err := file.WriteAt(buffer, i.bodyOffset+bufferAddress); err != nil {
 				return err
 			}
-			buffer, bufferAddress, gap = buffer[:0], current.address, 0
+			buffer, bufferAddress = buffer[:0], blockAddress
 		}
-		buffer = append(append(buffer, make([]byte, gap)...), i.getExtentData(index)...)
+		data, offset := i.getExtentData(index), int(current.address-bufferAddress)
+		buffer = append(buffer, make([]byte, max(0, offset+len(data)-len(buffer)))...)
+		copy(buffer[offset:], data)
 	}
 	_, err := file.WriteAt(buffer, i.bodyOffset+bufferAddress)
 	return err
@@ -277,7 +289,7 @@ func (l *Layout) writeHeader() {
 	littleEndian.PutUint16(superblock[86:], uint16(len(l.image.Devices)))
 	littleEndian.PutUint16(superblock[88:], deviceTableSlot)
 	if l.image.Redirects != nil {
-		l.writeMetabox(rootBlock)
+		l.writeMetabox(l.image.Redirects.metabox, rootBlock)
 	}
 }
 

@@ -8,25 +8,14 @@ import (
 	"slices"
 
 	pool "github.com/libp2p/go-buffer-pool"
-	"golang.org/x/sys/unix"
-
-	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 // An image can have an incomplete segment as two devices: its virtual file, and its own sparse file, the direct device. Chunk indexes name
 // the first, and are redirected to the second in the mounted image, once it has their chunks. A redirect changes one byte, so the
 // kernel finds a valid index whenever it reads one. See journal/chunk-redirects.md.
 //
-// The kernel caches metadata where no process can evict it, unless that is in the metabox (Linux 6.17), a file without a name.
-// Here the metabox spans all inodes, so that directory entries can refer to those of files through it.
+// The kernel caches metadata where no process can evict it, unless that is in the metabox (see metabox.go).
 const (
-	featureMetabox = 0x100
-	// metaboxNidFlag marks the nid of an inode in the metabox. stat shows it as metaboxNumberFlag.
-	metaboxNidFlag, metaboxNumberFlag = 1 << 63, 1 << 31
-	// maxMetaboxBytes keeps nids below metaboxNumberFlag.
-	maxMetaboxBytes = metaboxNumberFlag * nidUnit
-	// MetaboxNid is the last slot of the block of the root, whose inline data takes at most half of that.
-	MetaboxNid = (BlockSize - inodeSize) / nidUnit
 	// deviceIDOffset is that of the low byte of the device ID in a chunk index.
 	deviceIDOffset = 2
 	// maxRedirectBytes bounds one write of the image.
@@ -39,8 +28,7 @@ type Redirects struct {
 	Segments []string
 	// virtualIDs has the ID of the other device of each.
 	virtualIDs []byte
-	// metaboxOffset is the position of the metabox in the image file.
-	metaboxOffset int64
+	metabox    *metabox
 	// layout is nil after ListTables.
 	layout *Layout
 }
@@ -50,10 +38,8 @@ func (l *Layout) EnableRedirects(isIncomplete func(segmentPath string) bool) {
 	l.isIncomplete = isIncomplete
 }
 
-func (l *Layout) getMetaboxSize() int64 { return int64(l.bodyBlock)*BlockSize + l.getEndAddress() }
-
 func (l *Layout) prepareRedirects() {
-	if l.isIncomplete == nil || l.getMetaboxSize() > maxMetaboxBytes {
+	if l.isIncomplete == nil || !l.fitsMetabox() {
 		return
 	}
 	r := &Redirects{layout: l}
@@ -66,31 +52,13 @@ func (l *Layout) prepareRedirects() {
 		return
 	}
 	l.image.Redirects, l.image.Devices = r, append(l.image.Devices, r.Segments...)
-	for _, bounds := range l.direntExtents {
-		for block := range slices.Chunk(l.image.body[bounds[0]:bounds[1]], BlockSize) {
-			for entry := range slices.Chunk(block[:littleEndian.Uint16(block[8:])], direntSize) { // The first name follows the last entry.
-				if entry[10] == fileTypes[manifest.File] || entry[10] == fileTypes[manifest.Symlink] {
-					littleEndian.PutUint64(entry, littleEndian.Uint64(entry)|metaboxNidFlag)
-				}
-			}
-		}
-	}
-}
-
-// writeMetabox adds the metabox to the header. It starts at rootBlock, so an inode has the same nid in it.
-func (l *Layout) writeMetabox(rootBlock uint32) {
-	l.image.Redirects.metaboxOffset = int64(rootBlock) * BlockSize
-	inode{mode: unix.S_IFREG | 0o400, size: l.getMetaboxSize(), union: rootBlock}.encode(l.image.header[rootBlock*BlockSize+MetaboxNid*nidUnit:], 0)
-	superblock := l.image.header[superblockOffset:]
-	superblock[13] = 1 // The extension has 16 bytes.
-	littleEndian.PutUint32(superblock[80:], littleEndian.Uint32(superblock[80:])|featureMetabox)
-	littleEndian.PutUint64(superblock[128:], MetaboxNid)
+	r.metabox = l.moveToMetabox()
 }
 
 // A RedirectTable lists the chunk indexes that name one incomplete segment.
 type RedirectTable struct {
 	virtualID, directID byte
-	metaboxOffset       int64
+	metabox             *metabox
 	// indexes is ordered by block.
 	indexes []chunkIndex
 }
@@ -107,7 +75,7 @@ func (r *Redirects) ListTables() []*RedirectTable {
 	var tablesByID [math.MaxUint8 + 1]*RedirectTable
 	for index, virtualID := range r.virtualIDs {
 		directID := len(l.image.Devices) - len(tables) + index + 1
-		tables[index] = &RedirectTable{virtualID: virtualID, directID: byte(directID), metaboxOffset: r.metaboxOffset}
+		tables[index] = &RedirectTable{virtualID: virtualID, directID: byte(directID), metabox: r.metabox}
 		tablesByID[virtualID] = tables[index]
 	}
 	for _, file := range l.files {
@@ -152,12 +120,12 @@ func (t *RedirectTable) Redirect(image ImageFile, offset, length int64) (Change,
 	if len(indexes) == 0 {
 		return Change{}, nil
 	}
-	idOffsets := make([]int64, len(indexes))
+	idOffsets, change := make([]int64, len(indexes)), Change{IndexCount: len(indexes), Start: math.MaxInt64}
 	for position, index := range indexes {
-		idOffsets[position] = index.idOffset
+		idOffsets[position] = t.metabox.getFileOffset(index.idOffset)
+		change.Start, change.End = min(change.Start, index.idOffset), max(change.End, index.idOffset+1)
 	}
 	slices.Sort(idOffsets)
-	change := Change{len(idOffsets), idOffsets[0], idOffsets[len(idOffsets)-1] + 1}
 	for len(idOffsets) > 0 {
 		count := 1
 		for count < len(idOffsets) && idOffsets[count]-idOffsets[count-1] <= BlockSize && idOffsets[count]-idOffsets[0] < maxRedirectBytes {
@@ -171,20 +139,20 @@ func (t *RedirectTable) Redirect(image ImageFile, offset, length int64) (Change,
 	return change, nil
 }
 
-// writeDirectIDs rewrites the range of the image that has idOffsets, which ascend.
+// writeDirectIDs rewrites the range of the image file that has idOffsets, which ascend.
 func (t *RedirectTable) writeDirectIDs(image ImageFile, idOffsets []int64) error {
 	start := idOffsets[0]
 	buffer := pool.Get(int(idOffsets[len(idOffsets)-1] - start + 1))
 	defer pool.Put(buffer)
-	if _, err := image.ReadAt(buffer, t.metaboxOffset+start); err != nil {
+	if _, err := image.ReadAt(buffer, start); err != nil {
 		return err
 	}
 	for _, idOffset := range idOffsets {
 		if deviceID := buffer[idOffset-start]; deviceID != t.virtualID {
-			return fmt.Errorf("the chunk index at metabox offset %d names device %d, expected %d", idOffset, deviceID, t.virtualID)
+			return fmt.Errorf("the chunk index at image offset %d names device %d, expected %d", idOffset, deviceID, t.virtualID)
 		}
 		buffer[idOffset-start] = t.directID
 	}
-	_, err := image.WriteAt(buffer, t.metaboxOffset+start)
+	_, err := image.WriteAt(buffer, start)
 	return err
 }

@@ -101,7 +101,11 @@ var checkShortRead = func(path string) error {
 // checkRedirect fails unless a mounted image follows the redirect of a chunk index that the kernel has cached, and numbers its inodes as expected.
 // The kernel does not promise the first. The two devices of this image differ, so a read shows which one it used.
 func (f *layerFactory) checkRedirect() error {
-	layout := erofs.NewLayout(snapshot.Layer{"": {{Path: "file", Kind: manifest.File, Mode: 0o600, Size: 1, Chunks: make([]chunk.Hash, 1)}}}, false)
+	const filePath = "directory/file"
+	layout := erofs.NewLayout(snapshot.Layer{
+		"":          {{Path: "directory", Kind: manifest.Directory, Mode: 0o700}, {Path: "last", Kind: manifest.Directory}},
+		"directory": {{Path: filePath, Kind: manifest.File, Mode: 0o600, Size: 1, Chunks: make([]chunk.Hash, 1)}},
+	}, false) // Only the last inode has a block to itself.
 	layout.EnableRedirects(func(string) bool { return true })
 	image, err := layout.Build(probeSegment("").LocateChunkFile, 1)
 	if err != nil {
@@ -129,7 +133,7 @@ func (f *layerFactory) checkRedirect() error {
 		return err
 	}
 	defer f.background.closeMount(mount)
-	if actual, expected := getInodeNumber(mount, "file"), layout.ListInodes()[0].Number; actual != uint64(expected) {
+	if actual, expected := getInodeNumber(mount, filePath), layout.ListInodes()[0].Number; actual != uint64(expected) {
 		return fmt.Errorf("an inode of the metabox has number %d, expected %d", actual, expected)
 	}
 	if _, err := image.Redirects.ListTables()[0].Redirect(imageFile.file, 0, erofs.BlockSize); err != nil {
@@ -147,7 +151,7 @@ func (f *layerFactory) checkRedirect() error {
 			return os.NewSyscallError("cachestat", err)
 		}
 	}
-	content, err := os.ReadFile(snapshot.GetDescriptorPath(mount) + "/file")
+	content, err := os.ReadFile(snapshot.GetDescriptorPath(mount) + "/" + filePath)
 	if err == nil && !bytes.Equal(content, []byte{2}) {
 		err = fmt.Errorf("a redirected chunk has the content %v, expected that of device 2", content)
 	}
