@@ -130,11 +130,6 @@ func (s *service) newMountRecord(ctx context.Context, request *pb.MountRequest) 
 
 // openInstance pins a generation, completes record with it, and brings it into the cache.
 func (s *service) openInstance(ctx context.Context, record *pb.LocalMount, open *pb.OpenMount) (*instance, error) {
-	return s.openGatedInstance(ctx, record, open, nil)
-}
-
-// openGatedInstance is openInstance with a fetch.Request.CompletionGate.
-func (s *service) openGatedInstance(ctx context.Context, record *pb.LocalMount, open *pb.OpenMount, completionGate <-chan struct{}) (*instance, error) {
 	// Only the record of a rebase has IDs yet.
 	open.Labels, open.ReplacedMountId, open.PublicMountId = record.GetLabels(), record.GetId(), record.GetPublicId()
 	p, err := workspaceapi.Route(ctx, s.Router, open.GetWorkspace(), func(cell *workspaceapi.Service) (*workspaceapi.Pin, error) {
@@ -158,7 +153,6 @@ func (s *service) openGatedInstance(ctx context.Context, record *pb.LocalMount, 
 	record.DigestKey, record.KeyedDigest = p.Result.GetDigestKey(), p.Request.KeyedDigest
 	next := &instance{id: p.MountID, record: record, cell: p.Cell, isCopy: s.backend.GetTraits().CopiesFiles}
 	if next.commitState, err = p.Cell.GetWriter().OpenCommitState(&mountstore.Mount{ID: p.MountID, Record: record, CommitState: &pb.CommitState{}}); err == nil {
-		p.Request.CompletionGate = completionGate
 		next.view, err = s.fetcher.OpenView(ctx, s.addViewOptions(p.Request, next, record.GetOnDemand()))
 	}
 	if err != nil {

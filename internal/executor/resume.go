@@ -36,10 +36,7 @@ func (b damagedBase) CheckIntegrity() error {
 func (s *service) createInstance(ctx context.Context, record *pb.LocalMount, request *pb.MountRequest) (*instance, error) {
 	open := &pb.OpenMount{Workspace: request.GetWorkspace(), Generation: request.GetGeneration()}
 	if record.Checkpoint = request.GetCheckpoint(); record.GetCheckpoint() == "" {
-		// Listing and locating the missing chunks takes as much processor time as the layers, and can overlap the run's first misses.
-		published := make(chan struct{})
-		defer close(published)
-		next, err := s.openGatedInstance(ctx, record, open, published)
+		next, err := s.openInstance(ctx, record, open)
 		if err != nil {
 			return nil, err
 		}

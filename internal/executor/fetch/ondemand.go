@@ -217,12 +217,6 @@ func (o *operation) startCompletion(view *View) {
 		defer f.completions.Delete(c)
 		defer cancel()
 		defer own.Release()
-		if gate := o.request.CompletionGate; gate != nil {
-			select {
-			case <-gate:
-			case <-ctx.Done():
-			}
-		}
 		err := retryTransient(ctx, func() error {
 			if err := failpoint.Inject(ctx, "fetch.before-completion"); err != nil {
 				return retry.MarkPermanent(err)

@@ -48,8 +48,6 @@ type Request struct {
 	IsDetachable bool
 	// OnComplete, if set, is lent a complete view of the newest cached generation when such a download has ended.
 	OnComplete func(*View)
-	// CompletionGate, if set, delays that download until it is closed.
-	CompletionGate <-chan struct{}
 	// OnColdTree, if set, gets the manifest while its chunks are planned, unless the cache has a complete generation. OpenView waits for it.
 	OnColdTree func(manifest.Tree)
 	// AcceptsOrphans admits a manifest in which the parent of an entry is no directory. A recovery always does.
