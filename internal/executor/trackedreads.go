@@ -23,6 +23,9 @@ import (
 // maxReadKeyCount bounds the tracked reads of a mount, and maxStaleKeyCount the stale ones that its record lists.
 const maxReadKeyCount, maxStaleKeyCount = 1 << 18, 4096
 
+// maxRootCount bounds the paths at which a mount is known to be seen.
+const maxRootCount = 64
+
 // readTracking has the reads of a mount that tracks some. The mount's lock guards it.
 //
 // The record on disk has only the globs and a superset of the stale reads. After a restart, every match therefore counts as read.
@@ -32,7 +35,9 @@ type readTracking struct {
 	isRead, isStale map[string]bool
 	// lastCurrentKeys is Reads.Current of the last collection.
 	lastCurrentKeys []string
-	isAll           bool
+	// roots has each of Reads.Roots so far, sorted.
+	roots []string
+	isAll bool
 }
 
 func encodeKeys(isListed map[string]bool) (keys [][]byte) {
@@ -129,10 +134,13 @@ func (i *instance) collectReads() *pb.TrackedReads {
 	}
 	taken := t.record.Take()
 	opened := slices.Concat(taken.Opened, changeset.ListBytecodeSources(taken.Opened), i.commitState.TakeMovedKeys())
+	if t.roots = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.roots, taken.Roots)))); len(t.roots) > maxRootCount {
+		t.roots = []string{reads.UnknownRoot}
+	}
 	var filters []changeset.ReadFilter
 	t.lastCurrentKeys = nil
 	for _, tree := range i.commitState.ListLinkTrees() {
-		filter, err := changeset.NewReadFilter(stored.GetGlobs(), tree)
+		filter, err := changeset.NewReadFilter(stored.GetGlobs(), tree, append([]string{string(i.record.GetDirectory())}, t.roots...))
 		filters, t.isAll = append(filters, filter), t.isAll || err != nil
 		t.addReads(filter, opened, taken)
 	}
@@ -238,6 +246,7 @@ func (s *service) rebaseWithReads(ctx context.Context, m *mountEntry, rebase fun
 // takeOverReads adds what the run has read in the instance that i replaces, up to its end.
 func (i *instance) takeOverReads(replaced *instance) {
 	if replaced.collectReads() != nil {
+		i.reads.roots = replaced.reads.roots
 		i.reads.isRead, i.reads.isStale, i.reads.isAll = replaced.reads.isRead, replaced.reads.isStale, replaced.reads.isAll
 	}
 }

@@ -17,12 +17,13 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/platform/runroot"
 )
 
 // Every run sees these same paths, because virtual environments, Git worktrees and build caches store absolute ones.
 const (
 	// DefaultAt is where a command sees its snapshot.
-	DefaultAt         = "/run/snapws-run/workspace"
+	DefaultAt         = runroot.DefaultAt
 	homeAt            = "/run/snapws-run/home"
 	socketDirectoryAt = "/run/snapws-run/socket"
 )

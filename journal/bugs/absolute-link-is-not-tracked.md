@@ -12,7 +12,6 @@ A tracked link that leaves the tree also always counts as read, because a read o
 
 **Cost.** A tracked link to `/usr/lib` makes the workspace's `lib` tracked. After a rebase has retargeted a link that really leads outside, only `--accept-stale-reads` clears it.
 
-**Not covered.** The target of a link to the mount's root, or of one that returns through a link outside the mount, is tracked only if a glob matches it.
-The empty suffix would cover the first case, but any virtual environment's link to `python3` would then make every path tracked.
+**Not covered.** A link to the mount's root, or one that returns through a link outside the mount, is [another bug](link-to-the-root-is-not-tracked.md).
 
 **Tests.** `TestReadThroughAnAbsoluteLinkIsTracked` and `TestRebaseMakesOnlyARetargetedAbsoluteLinkStale` in `test/writeback`.

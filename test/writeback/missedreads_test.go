@@ -2,7 +2,9 @@ package writeback
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -212,6 +214,64 @@ func TestReadThroughAnAbsoluteLinkIsTracked(t *testing.T) {
 		r := w.mountTracked(test.script+" > refund", test.glob)
 		if w.change(test.change); test.stalePath != "" {
 			r.requireStale(test.stalePath)
+		} else {
+			r.commit(plain)
+		}
+	}
+}
+
+func TestReadThroughALinkToTheRootIsTracked(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, test := range []struct {
+			target, script string
+			isStale        bool
+		}{
+			{"$root", "cat policy/limit", true},
+			{"../${root##*/}/", "cat policy/limit", true},
+			{"${root%/*}", "cat policy/${root##*/}/limit", true},
+			{"/proc/self/cwd", "cat policy/limit", true},
+			{"$view", `unshare --mount sh -ec "mount --bind . $view; cat $view/policy/limit"`, true},
+			{"$root/other", "cat limit policy", false},
+			{"/dev/null", "cat limit policy", false},
+		} {
+			root := cluster.NewPath()
+			variables := "root=" + root + "; view=" + cluster.NewDirectory() + "; "
+			w := newWorkspace(t, cluster, variables+"echo 500 | tee limit other; ln -s "+test.target+" policy")
+			mount, err := w.getClient(0).Mount(t.Context(), w.name, root, client.MountOptions{TrackReads: []string{"/policy"}})
+			require.NoError(t, err)
+			if test.target == "$view" && mount.ReadTracking != "exact" {
+				continue // Only an event shows that path.
+			}
+			r := (&run{Mount: mount, t: t, client: w.getClient(0)}).execute(variables + test.script + " > refund")
+			if w.change("echo 50 > limit"); test.isStale {
+				r.requireStale("limit")
+			} else {
+				r.commit(plain)
+			}
+		}
+	})
+}
+
+func TestBindMountOfARunMakesNoOtherLinkLeadToTheRoot(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.GetShared(t, testcluster.Overlay)
+	view := cluster.NewDirectory()
+	w := newWorkspace(t, cluster, "mkdir policy; echo 500 | tee limit policy/a; ln -s /dev/null policy/outside; ln -s "+view+" root")
+	for glob, isStale := range map[string]bool{"/policy": false, "/root": true} {
+		r := w.mountTracked("true", glob)
+		// The bind mount lasts until a check has read its events.
+		process := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-ec", `mount --bind "$0" "$1"; cat "$1/root/limit"; exec cat`, r.Path, view)
+		input, err := process.StdinPipe()
+		require.NoError(t, err)
+		output, err := process.StdoutPipe()
+		require.NoError(t, err)
+		require.NoError(t, process.Start())
+		_, err = output.Read(make([]byte, 1))
+		require.NoError(t, err)
+		_, err = r.client.Check(t.Context(), r.Path)
+		require.NoError(t, errors.Join(err, input.Close(), process.Wait()))
+		if w.change("echo 50 >> limit"); isStale {
+			r.requireStale("limit")
 		} else {
 			r.commit(plain)
 		}

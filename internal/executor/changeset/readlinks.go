@@ -1,11 +1,14 @@
 package changeset
 
 import (
+	"path"
 	"slices"
 	"strings"
 
 	"github.com/quillfern/snapws/internal/executor/pathrules"
+	"github.com/quillfern/snapws/internal/executor/snapshot/reads"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/runroot"
 )
 
 // The kernel reports no lookup. So a read may have passed through every symbolic link that leads to its path, or to a directory above that.
@@ -20,9 +23,10 @@ type route struct {
 }
 
 // A lookup finds the routes of one link. A path that leaves the tree can return under any name, because the run can see its mount
-// anywhere. So it continues with each of its suffixes that starts with a name in the root.
+// anywhere. So it continues with each of its suffixes that starts with a name in the root. It ends at the root if it names one of roots, or a directory above that.
 type lookup struct {
 	tree   manifest.Tree
+	roots  []string
 	routes []route
 	// exitLinks has the links at which the lookup has left the tree. It continues from each only once, which bounds its branches.
 	exitLinks []string
@@ -36,7 +40,7 @@ func (l *lookup) followNames(r route, names []string) {
 		switch entry := l.tree.Get(manifest.JoinPath(r.target, name)); {
 		case name == "" || name == ".":
 		case name == ".." && r.target == "":
-			l.followSuffixes(r.links, names)
+			l.followSuffixes(r.links, append([]string{".."}, names...))
 			return
 		case name == "..":
 			r.target, _ = manifest.SplitPath(r.target)
@@ -55,13 +59,28 @@ func (l *lookup) followNames(r route, names []string) {
 	l.routes = append(l.routes, r)
 }
 
-// followSuffixes continues a lookup that has left the tree after links.
+// mayLeadToRoot reports whether target, which is absolute or relative to the tree, is one of roots or lies above one.
+// An absolute one may also be the end of a root, because a process can have changed its root directory.
+func (l *lookup) mayLeadToRoot(target string) bool {
+	return slices.ContainsFunc(l.roots, func(root string) bool {
+		resolved := path.Clean(target)
+		if !path.IsAbs(target) {
+			resolved = path.Join(root, target)
+		}
+		return root == reads.UnknownRoot || resolved == "/" || strings.HasPrefix(root+"/", resolved+"/") || strings.HasSuffix(root, resolved)
+	})
+}
+
+// followSuffixes continues a lookup that has left the tree after links. names starts with "" or "..".
 func (l *lookup) followSuffixes(links, names []string) {
 	exitLink := links[len(links)-1]
 	if slices.Contains(l.exitLinks, exitLink) {
 		return
 	}
 	l.exitLinks = append(l.exitLinks, exitLink)
+	if l.mayLeadToRoot(strings.Join(names, "/")) {
+		l.routes = append(l.routes, route{links: links})
+	}
 	for index, name := range names {
 		if name != "" && l.tree.Get(name).Exists() {
 			l.followNames(route{links: links}, names[index:])
@@ -80,15 +99,16 @@ type ReadFilter struct {
 	outwardLinks []string
 }
 
-// NewReadFilter examines every entry of tree.
-func NewReadFilter(globs []string, tree manifest.Tree) (ReadFilter, error) {
+// NewReadFilter examines every entry of tree. roots are the paths at which its readers are known to see it, beside those that every run has.
+func NewReadFilter(globs []string, tree manifest.Tree, roots []string) (ReadFilter, error) {
 	matcher, err := pathrules.NewMatcher(globs)
 	f := ReadFilter{matcher, tree, map[string][]route{}, map[string]bool{}, nil}
+	roots = append([]string{runroot.DefaultAt, "/proc/self/cwd"}, roots...)
 	for entry := range tree.All() {
 		if entry.Kind != manifest.Symlink {
 			continue
 		}
-		l := lookup{tree: tree}
+		l := lookup{tree: tree, roots: roots}
 		l.followNames(route{}, strings.Split(entry.Path, "/"))
 		for _, r := range l.routes {
 			f.routesByTarget[r.target] = append(f.routesByTarget[r.target], r)

@@ -15,6 +15,9 @@ import (
 	"github.com/quillfern/snapws/internal/platform/localpath"
 )
 
+// DefaultAt is where a run sees its snapshot, unless its caller chooses a path.
+const DefaultAt = "/run/snapws-run/workspace"
+
 // namePrefix is also that of the roots of earlier releases, which have mode 0700 and are removed with their last run.
 const namePrefix = "snapws-runs-"
 

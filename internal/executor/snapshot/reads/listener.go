@@ -136,6 +136,7 @@ func (l *listener) readEvents() (eventCount int) {
 func (l *listener) readShare(remainingCount int, dispatchMutex *sync.Mutex) {
 	var buffer [bufferedEventCount * unix.FAN_EVENT_METADATA_LEN]byte
 	events, processID := make([]event, 0, min(remainingCount, bufferedEventCount)), os.Getpid()
+	isSampled := map[sampleKey]bool{}
 	for remainingCount > 0 {
 		// The kernel drops an event whose file it cannot open. It ends the read there, and reports only a failure of the first event.
 		requestedLength := min(remainingCount, bufferedEventCount) * unix.FAN_EVENT_METADATA_LEN
@@ -148,7 +149,7 @@ func (l *listener) readShare(remainingCount int, dispatchMutex *sync.Mutex) {
 			remainingCount--
 		}
 		for data := buffer[:max(length, 0)]; len(data) > 0; data, remainingCount = data[unix.FAN_EVENT_METADATA_LEN:], remainingCount-1 {
-			if e, err := decodeEvent(data, processID); err != nil {
+			if e, err := decodeEvent(data, processID, isSampled); err != nil {
 				hasLoss = true
 			} else if e.mask != 0 {
 				events = append(events, e)
@@ -163,10 +164,13 @@ func (l *listener) readShare(remainingCount int, dispatchMutex *sync.Mutex) {
 type event struct {
 	mask uint64
 	file file
+	// openedPath is empty unless the event is the first of its reader with its sampleKey.
+	mountID    uint64
+	openedPath string
 }
 
 // decodeEvent closes the descriptor of the event that starts data. It returns the zero value for an event of processID.
-func decodeEvent(data []byte, processID int) (event, error) {
+func decodeEvent(data []byte, processID int, isSampled map[sampleKey]bool) (event, error) {
 	order := binary.NativeEndian
 	descriptor := int(int32(order.Uint32(data[16:])))
 	if descriptor < 0 {
@@ -176,8 +180,12 @@ func decodeEvent(data []byte, processID int) (event, error) {
 	if int(order.Uint32(data[20:])) == processID {
 		return event{}, nil
 	}
-	file, err := statFile(descriptor, "")
-	return event{order.Uint64(data[8:]), file}, err
+	file, mountID, err := statFileAndMount(descriptor, "")
+	e := event{mask: order.Uint64(data[8:]), file: file, mountID: mountID}
+	if key := (sampleKey{mountID, isLower(file.number)}); !isSampled[key] {
+		isSampled[key], e.openedPath = true, readOpenedPath(descriptor)
+	}
+	return e, err
 }
 
 // dispatchEvents gives every Record a gap if hasLoss. With xino, every file of an overlay has the device of its root.
@@ -189,7 +197,9 @@ func (l *listener) dispatchEvents(events []event, hasLoss bool) {
 	}
 	for _, e := range events {
 		if r := l.recordsByDevice[e.file.device]; r != nil {
-			r.addEvent(e.mask, e.file)
+			if r.addEvent(e.mask, e.file); e.openedPath != "" {
+				r.addSample(sampleKey{e.mountID, isLower(e.file.number)}, sample{e.file.number, e.openedPath})
+			}
 		}
 	}
 }

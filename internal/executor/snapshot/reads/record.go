@@ -40,9 +40,16 @@ type file struct {
 }
 
 func statFile(parent int, name string) (file, error) {
+	f, _, err := statFileAndMount(parent, name)
+	return f, err
+}
+
+// statFileAndMount also returns a mount ID, which Linux reuses before version 6.8.
+func statFileAndMount(parent int, name string) (_ file, mountID uint64, _ error) {
+	const mask = unix.STATX_TYPE | unix.STATX_INO | unix.STATX_BTIME | unix.STATX_MNT_ID | unix.STATX_MNT_ID_UNIQUE
 	var stat unix.Statx_t
-	err := unix.Statx(parent, name, unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_TYPE|unix.STATX_INO|unix.STATX_BTIME, &stat)
-	return file{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino, stat.Btime, stat.Mode&unix.S_IFMT == unix.S_IFDIR}, os.NewSyscallError("statx", err)
+	err := os.NewSyscallError("statx", unix.Statx(parent, name, unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW, mask, &stat))
+	return file{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino, stat.Btime, stat.Mode&unix.S_IFMT == unix.S_IFDIR}, stat.Mnt_id, err
 }
 
 func (f file) getKey(path string) string {
@@ -78,10 +85,13 @@ type Record struct {
 	upperInodes      map[uint64]file
 	upperDirectories map[uint64]string
 	reportsFileReads bool
+	// hasKnownRoot is by mount ID.
+	hasKnownRoot map[uint64]bool
 
 	// The listener's mutex guards the remaining fields. usages has the events since the last Take, by inode number.
-	usages map[uint64]usage
-	hasGap bool
+	usages  map[uint64]usage
+	samples map[sampleKey][]sample
+	hasGap  bool
 }
 
 // Start records the reads of the overlay whose root is open as root. If layers is nil, the result has a gap. The caller closes it.
@@ -89,6 +99,7 @@ func Start(root int, layers *Layers) *Record {
 	r := &Record{
 		placements: map[uint64]placement{}, currentNumbers: map[string]uint64{}, upperInodes: map[uint64]file{},
 		upperDirectories: map[uint64]string{}, usages: map[uint64]usage{}, hasGap: layers == nil,
+		hasKnownRoot: map[uint64]bool{}, samples: map[sampleKey][]sample{},
 	}
 	rootFile, err := statFile(root, "")
 	r.device, r.placements[rootFile.number] = rootFile.device, placement{file: rootFile}
@@ -180,7 +191,9 @@ type Reads struct {
 	Opened []string
 	// Current was certainly read, from the inode that the executor last put at its path. Outdated was opened from an earlier one.
 	Current, Outdated []string
-	IsExact           bool
+	// Roots are paths at which those processes see the overlay, or UnknownRoot.
+	Roots   []string
+	IsExact bool
 }
 
 // Take returns the reads since the last call, and again those of the run's own files.
@@ -190,9 +203,10 @@ func (r *Record) Take() (reads Reads) {
 	}
 	processListener.mutex.Lock()
 	processListener.readEvents()
-	usages := r.usages
-	r.usages = map[uint64]usage{}
+	usages, samples := r.usages, r.samples
+	r.usages, r.samples = map[uint64]usage{}, map[sampleKey][]sample{}
 	processListener.mutex.Unlock()
+	reads.Roots = r.resolveRoots(samples)
 	var err error
 	for _, used := range usages {
 		if !r.resolveUsage(used, &reads) && r.layers != nil {
@@ -216,9 +230,8 @@ func (r *Record) Take() (reads Reads) {
 // resolveUsage adds the paths at which the executor has put an inode. It returns false if there must be one, and is none.
 func (r *Record) resolveUsage(used usage, reads *Reads) bool {
 	var paths []string
-	isLower := used.number>>layerShift != 0
 	placed, isPlaced := r.placements[used.number]
-	if isLower && r.layers != nil {
+	if isLower(used.number) && r.layers != nil {
 		paths = r.layers.ListLowerPaths(used.number)
 	}
 	if isPlaced {
@@ -228,7 +241,7 @@ func (r *Record) resolveUsage(used usage, reads *Reads) bool {
 		paths = []string{placed.path}
 	}
 	// The upper file system can give the number of a deleted file to one of the run's.
-	isOwn := !isLower && placed.file != used.file
+	isOwn := !isLower(used.number) && placed.file != used.file
 	if isOwn && r.layers != nil {
 		r.upperInodes[used.number] = used.file
 	}
@@ -241,7 +254,7 @@ func (r *Record) resolveUsage(used usage, reads *Reads) bool {
 			reads.Current = append(reads.Current, key)
 		}
 	}
-	return !isLower || len(paths) > 0
+	return !isLower(used.number) || len(paths) > 0
 }
 
 // resolveUpperInodes adds the present paths of upperInodes. The upper directory is gone once the overlay has ended.
