@@ -34,7 +34,7 @@ A second merge of a fork needs what a mount keeps after a commit: for each path 
 | --- | --- |
 | Store that state as a hidden checkpoint after each merge. | Not built. It is a second, possibly staged, write that must be atomic with the commit. |
 | Record and pin both generations of each merge, and replay them. | Not built. The cost grows with each merge, and a fork would pin its source's history. |
-| Record only the last merged generation of the fork, and compare it with the source's head. | Chosen. Equal content is based on the head, and any other merged content has diverged. It misses only a change that others made and undid. |
+| Record only the last merged generation of the fork, and compare it with the source's head. | Chosen. Equal content is based on the head, and any other merged content has diverged. It missed a change that others made and undid, so the merge [now also asks who changed a path last](bugs/later-fork-merge-ignores-an-undone-change.md). |
 
 Preconditions of atomic groups must ignore the fork's earlier merges, so storage also keeps their writers, as for a resumed checkpoint.
 A merge that writes nothing still moves the mark. Otherwise each later one would offer the same omitted changes again.

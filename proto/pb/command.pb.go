@@ -906,6 +906,8 @@ type Result struct {
 	RequestDescription string `protobuf:"bytes,12,opt,name=request_description,json=requestDescription,proto3" json:"request_description,omitempty"`
 	// Since version 3. Its request_arguments.
 	RequestArguments []uint64 `protobuf:"fixed64,90,rep,packed,name=request_arguments,json=requestArguments,proto3" json:"request_arguments,omitempty"`
+	// Since version 5. Its skipped_report.
+	SkippedReport *SkippedReport `protobuf:"bytes,95,opt,name=skipped_report,json=skippedReport,proto3" json:"skipped_report,omitempty"`
 	// Since version 2. What an accepted Commit did not write as it was sent.
 	Omissions *Omissions `protobuf:"bytes,20,opt,name=omissions,proto3" json:"omissions,omitempty"`
 	// Since version 2. The checkpoint that was created or deleted.
@@ -1037,6 +1039,13 @@ func (x *Result) GetRequestDescription() string {
 func (x *Result) GetRequestArguments() []uint64 {
 	if x != nil {
 		return x.RequestArguments
+	}
+	return nil
+}
+
+func (x *Result) GetSkippedReport() *SkippedReport {
+	if x != nil {
+		return x.SkippedReport
 	}
 	return nil
 }
@@ -2153,7 +2162,8 @@ type Commit struct {
 	NewestGeneration   uint64 `protobuf:"varint,90,opt,name=newest_generation,json=newestGeneration,proto3" json:"newest_generation,omitempty"`
 	NewestGenerationId []byte `protobuf:"bytes,91,opt,name=newest_generation_id,json=newestGenerationId,proto3" json:"newest_generation_id,omitempty"`
 	// Since version 5. Unless it is 0, any other head is a conflict, also one that changed only modification times.
-	ExpectedHead  uint64 `protobuf:"varint,92,opt,name=expected_head,json=expectedHead,proto3" json:"expected_head,omitempty"`
+	ExpectedHead  uint64         `protobuf:"varint,92,opt,name=expected_head,json=expectedHead,proto3" json:"expected_head,omitempty"`
+	SkippedReport *SkippedReport `protobuf:"bytes,95,opt,name=skipped_report,json=skippedReport,proto3" json:"skipped_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2347,6 +2357,13 @@ func (x *Commit) GetExpectedHead() uint64 {
 		return x.ExpectedHead
 	}
 	return 0
+}
+
+func (x *Commit) GetSkippedReport() *SkippedReport {
+	if x != nil {
+		return x.SkippedReport
+	}
+	return nil
 }
 
 // Since version 4. Moves ForkSource.merged_generation. The commit is refused as superseded unless that is previous_generation.
@@ -2563,8 +2580,9 @@ type CreateWorkspace struct {
 	// Since version 4. Without it, the origin of a workspace that has entries and no parent is unknown.
 	Source *CreationSource `protobuf:"bytes,20,opt,name=source,proto3" json:"source,omitempty"`
 	// Since version 4. The workspace is the result of a fork into another cell, and has fork_ttl_ns as ForkWorkspace.ttl_ns.
-	IsFork    bool  `protobuf:"varint,60,opt,name=is_fork,json=isFork,proto3" json:"is_fork,omitempty"`
-	ForkTtlNs int64 `protobuf:"varint,61,opt,name=fork_ttl_ns,json=forkTtlNs,proto3" json:"fork_ttl_ns,omitempty"`
+	IsFork        bool           `protobuf:"varint,60,opt,name=is_fork,json=isFork,proto3" json:"is_fork,omitempty"`
+	ForkTtlNs     int64          `protobuf:"varint,61,opt,name=fork_ttl_ns,json=forkTtlNs,proto3" json:"fork_ttl_ns,omitempty"`
+	SkippedReport *SkippedReport `protobuf:"bytes,95,opt,name=skipped_report,json=skippedReport,proto3" json:"skipped_report,omitempty"`
 	// Since version 4. As in GenerationInfo.
 	Subject       string `protobuf:"bytes,47,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2662,6 +2680,13 @@ func (x *CreateWorkspace) GetForkTtlNs() int64 {
 		return x.ForkTtlNs
 	}
 	return 0
+}
+
+func (x *CreateWorkspace) GetSkippedReport() *SkippedReport {
+	if x != nil {
+		return x.SkippedReport
+	}
+	return nil
 }
 
 func (x *CreateWorkspace) GetSubject() string {
@@ -3485,7 +3510,7 @@ const file_command_proto_rawDesc = "" +
 	"\x11import_namespaces\x18\x8d\x01 \x01(\v2\x1b.snapws.v1.ImportNamespacesH\x00R\x10importNamespacesB\v\n" +
 	"\toperation\"1\n" +
 	"\fMarkReserved\x12!\n" +
-	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\"\xee\x05\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\"\xaf\x06\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12&\n" +
@@ -3505,7 +3530,8 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"digest_key\x18\v \x01(\fR\tdigestKey\x12/\n" +
 	"\x13request_description\x18\f \x01(\tR\x12requestDescription\x12+\n" +
-	"\x11request_arguments\x18Z \x03(\x06R\x10requestArguments\x122\n" +
+	"\x11request_arguments\x18Z \x03(\x06R\x10requestArguments\x12?\n" +
+	"\x0eskipped_report\x18_ \x01(\v2\x18.snapws.v1.SkippedReportR\rskippedReport\x122\n" +
 	"\tomissions\x18\x14 \x01(\v2\x14.snapws.v1.OmissionsR\tomissions\x129\n" +
 	"\n" +
 	"checkpoint\x18\x1e \x01(\v2\x19.snapws.v1.CheckpointInfoR\n" +
@@ -3602,7 +3628,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05delta\x18\x01 \x01(\v2\x10.snapws.v1.DeltaR\x05delta\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\fR\astageId\x12\x1f\n" +
 	"\vbatch_count\x18\x03 \x01(\rR\n" +
-	"batchCount\"\xa7\a\n" +
+	"batchCount\"\xe8\a\n" +
 	"\x06Commit\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\fR\amountId\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12,\n" +
@@ -3630,7 +3656,8 @@ const file_command_proto_rawDesc = "" +
 	"\asubject\x18/ \x01(\tR\asubject\x12+\n" +
 	"\x11newest_generation\x18Z \x01(\x04R\x10newestGeneration\x120\n" +
 	"\x14newest_generation_id\x18[ \x01(\fR\x12newestGenerationId\x12#\n" +
-	"\rexpected_head\x18\\ \x01(\x04R\fexpectedHeadB\x12\n" +
+	"\rexpected_head\x18\\ \x01(\x04R\fexpectedHead\x12?\n" +
+	"\x0eskipped_report\x18_ \x01(\v2\x18.snapws.v1.SkippedReportR\rskippedReportB\x12\n" +
 	"\x10_last_generation\"u\n" +
 	"\tForkMerge\x12\x17\n" +
 	"\afork_id\x18\x01 \x01(\fR\x06forkId\x12/\n" +
@@ -3651,7 +3678,7 @@ const file_command_proto_rawDesc = "" +
 	"\x13is_limited_by_quota\x18* \x01(\bR\x10isLimitedByQuota\x12\x1f\n" +
 	"\vis_proposal\x18+ \x01(\bR\n" +
 	"isProposal\x12)\n" +
-	"\x10required_version\x182 \x01(\rR\x0frequiredVersion\"\xda\x02\n" +
+	"\x10required_version\x182 \x01(\rR\x0frequiredVersion\"\x9b\x03\n" +
 	"\x0fCreateWorkspace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12,\n" +
@@ -3661,7 +3688,8 @@ const file_command_proto_rawDesc = "" +
 	"\x05rules\x18\x06 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x121\n" +
 	"\x06source\x18\x14 \x01(\v2\x19.snapws.v1.CreationSourceR\x06source\x12\x17\n" +
 	"\ais_fork\x18< \x01(\bR\x06isFork\x12\x1e\n" +
-	"\vfork_ttl_ns\x18= \x01(\x03R\tforkTtlNs\x12\x18\n" +
+	"\vfork_ttl_ns\x18= \x01(\x03R\tforkTtlNs\x12?\n" +
+	"\x0eskipped_report\x18_ \x01(\v2\x18.snapws.v1.SkippedReportR\rskippedReport\x12\x18\n" +
 	"\asubject\x18/ \x01(\tR\asubject\"\xc7\x01\n" +
 	"\rForkWorkspace\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1e\n" +
@@ -3801,19 +3829,20 @@ var file_command_proto_goTypes = []any{
 	(*ImportNamespaces)(nil),           // 48: snapws.v1.ImportNamespaces
 	(*WorkspaceInfo)(nil),              // 49: snapws.v1.WorkspaceInfo
 	(*GenerationInfo)(nil),             // 50: snapws.v1.GenerationInfo
-	(*Omissions)(nil),                  // 51: snapws.v1.Omissions
-	(*CheckpointInfo)(nil),             // 52: snapws.v1.CheckpointInfo
-	(*Quota)(nil),                      // 53: snapws.v1.Quota
-	(*Namespace)(nil),                  // 54: snapws.v1.Namespace
-	(*ErasureProgress)(nil),            // 55: snapws.v1.ErasureProgress
-	(*Entry)(nil),                      // 56: snapws.v1.Entry
-	(*InlineChunk)(nil),                // 57: snapws.v1.InlineChunk
-	(*Pack)(nil),                       // 58: snapws.v1.Pack
-	(*CreationSource)(nil),             // 59: snapws.v1.CreationSource
-	(*PathRules)(nil),                  // 60: snapws.v1.PathRules
-	(*RuleKinds)(nil),                  // 61: snapws.v1.RuleKinds
-	(*MemberSettings)(nil),             // 62: snapws.v1.MemberSettings
-	(*CompactionDebt)(nil),             // 63: snapws.v1.CompactionDebt
+	(*SkippedReport)(nil),              // 51: snapws.v1.SkippedReport
+	(*Omissions)(nil),                  // 52: snapws.v1.Omissions
+	(*CheckpointInfo)(nil),             // 53: snapws.v1.CheckpointInfo
+	(*Quota)(nil),                      // 54: snapws.v1.Quota
+	(*Namespace)(nil),                  // 55: snapws.v1.Namespace
+	(*ErasureProgress)(nil),            // 56: snapws.v1.ErasureProgress
+	(*Entry)(nil),                      // 57: snapws.v1.Entry
+	(*InlineChunk)(nil),                // 58: snapws.v1.InlineChunk
+	(*Pack)(nil),                       // 59: snapws.v1.Pack
+	(*CreationSource)(nil),             // 60: snapws.v1.CreationSource
+	(*PathRules)(nil),                  // 61: snapws.v1.PathRules
+	(*RuleKinds)(nil),                  // 62: snapws.v1.RuleKinds
+	(*MemberSettings)(nil),             // 63: snapws.v1.MemberSettings
+	(*CompactionDebt)(nil),             // 64: snapws.v1.CompactionDebt
 }
 var file_command_proto_depIdxs = []int32{
 	34, // 0: snapws.v1.Command.rejection:type_name -> snapws.v1.Error
@@ -3858,40 +3887,43 @@ var file_command_proto_depIdxs = []int32{
 	34, // 39: snapws.v1.Result.error:type_name -> snapws.v1.Error
 	49, // 40: snapws.v1.Result.workspace:type_name -> snapws.v1.WorkspaceInfo
 	50, // 41: snapws.v1.Result.generation:type_name -> snapws.v1.GenerationInfo
-	51, // 42: snapws.v1.Result.omissions:type_name -> snapws.v1.Omissions
-	52, // 43: snapws.v1.Result.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	53, // 44: snapws.v1.Result.quota:type_name -> snapws.v1.Quota
-	54, // 45: snapws.v1.Result.namespace:type_name -> snapws.v1.Namespace
-	33, // 46: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
-	55, // 47: snapws.v1.RenewSession.erasure:type_name -> snapws.v1.ErasureProgress
-	56, // 48: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
-	11, // 49: snapws.v1.Change.sources:type_name -> snapws.v1.Source
-	0,  // 50: snapws.v1.Change.role:type_name -> snapws.v1.ChangeRole
-	56, // 51: snapws.v1.Change.expected:type_name -> snapws.v1.Entry
-	12, // 52: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
-	57, // 53: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
-	58, // 54: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
-	13, // 55: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
-	59, // 56: snapws.v1.StageDelta.source:type_name -> snapws.v1.CreationSource
-	13, // 57: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
-	17, // 58: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
-	14, // 59: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
-	19, // 60: snapws.v1.Commit.fork_merge:type_name -> snapws.v1.ForkMerge
-	17, // 61: snapws.v1.CreateCheckpoint.payload:type_name -> snapws.v1.Payload
-	17, // 62: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
-	60, // 63: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
-	59, // 64: snapws.v1.CreateWorkspace.source:type_name -> snapws.v1.CreationSource
-	60, // 65: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
-	61, // 66: snapws.v1.SetRules.kept_kinds:type_name -> snapws.v1.RuleKinds
-	62, // 67: snapws.v1.Tick.member_settings:type_name -> snapws.v1.MemberSettings
-	58, // 68: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
-	58, // 69: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
-	63, // 70: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	51, // 42: snapws.v1.Result.skipped_report:type_name -> snapws.v1.SkippedReport
+	52, // 43: snapws.v1.Result.omissions:type_name -> snapws.v1.Omissions
+	53, // 44: snapws.v1.Result.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	54, // 45: snapws.v1.Result.quota:type_name -> snapws.v1.Quota
+	55, // 46: snapws.v1.Result.namespace:type_name -> snapws.v1.Namespace
+	33, // 47: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
+	56, // 48: snapws.v1.RenewSession.erasure:type_name -> snapws.v1.ErasureProgress
+	57, // 49: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
+	11, // 50: snapws.v1.Change.sources:type_name -> snapws.v1.Source
+	0,  // 51: snapws.v1.Change.role:type_name -> snapws.v1.ChangeRole
+	57, // 52: snapws.v1.Change.expected:type_name -> snapws.v1.Entry
+	12, // 53: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
+	58, // 54: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
+	59, // 55: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
+	13, // 56: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
+	60, // 57: snapws.v1.StageDelta.source:type_name -> snapws.v1.CreationSource
+	13, // 58: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
+	17, // 59: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
+	14, // 60: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
+	19, // 61: snapws.v1.Commit.fork_merge:type_name -> snapws.v1.ForkMerge
+	51, // 62: snapws.v1.Commit.skipped_report:type_name -> snapws.v1.SkippedReport
+	17, // 63: snapws.v1.CreateCheckpoint.payload:type_name -> snapws.v1.Payload
+	17, // 64: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
+	61, // 65: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
+	60, // 66: snapws.v1.CreateWorkspace.source:type_name -> snapws.v1.CreationSource
+	51, // 67: snapws.v1.CreateWorkspace.skipped_report:type_name -> snapws.v1.SkippedReport
+	61, // 68: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
+	62, // 69: snapws.v1.SetRules.kept_kinds:type_name -> snapws.v1.RuleKinds
+	63, // 70: snapws.v1.Tick.member_settings:type_name -> snapws.v1.MemberSettings
+	59, // 71: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
+	59, // 72: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
+	64, // 73: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

@@ -538,6 +538,174 @@ func (x *Error) GetUnkeyedGeneration() uint64 {
 	return 0
 }
 
+// Since version 5. What a request leaves out. Storage records it with an accepted request_key, unless it exceeds 16 KiB, and does not interpret it.
+type SkippedReport struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Skipped *SkippedList           `protobuf:"bytes,1,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// These two apply with Omissions.omits_regenerable and Omissions.backdates_outputs.
+	Regenerable   *SkippedList `protobuf:"bytes,2,opt,name=regenerable,proto3" json:"regenerable,omitempty"`
+	Outputs       *SkippedList `protobuf:"bytes,3,opt,name=outputs,proto3" json:"outputs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkippedReport) Reset() {
+	*x = SkippedReport{}
+	mi := &file_common_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkippedReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkippedReport) ProtoMessage() {}
+
+func (x *SkippedReport) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkippedReport.ProtoReflect.Descriptor instead.
+func (*SkippedReport) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SkippedReport) GetSkipped() *SkippedList {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
+func (x *SkippedReport) GetRegenerable() *SkippedList {
+	if x != nil {
+		return x.Regenerable
+	}
+	return nil
+}
+
+func (x *SkippedReport) GetOutputs() *SkippedList {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
+// As SkippedPath, which belongs to the executor's API.
+type SkippedEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkippedEntry) Reset() {
+	*x = SkippedEntry{}
+	mi := &file_common_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkippedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkippedEntry) ProtoMessage() {}
+
+func (x *SkippedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkippedEntry.ProtoReflect.Descriptor instead.
+func (*SkippedEntry) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SkippedEntry) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *SkippedEntry) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type SkippedList struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*SkippedEntry        `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The number of paths that did not fit.
+	UnlistedCount uint64 `protobuf:"varint,2,opt,name=unlisted_count,json=unlistedCount,proto3" json:"unlisted_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkippedList) Reset() {
+	*x = SkippedList{}
+	mi := &file_common_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkippedList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkippedList) ProtoMessage() {}
+
+func (x *SkippedList) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkippedList.ProtoReflect.Descriptor instead.
+func (*SkippedList) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SkippedList) GetEntries() []*SkippedEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *SkippedList) GetUnlistedCount() uint64 {
+	if x != nil {
+		return x.UnlistedCount
+	}
+	return 0
+}
+
 // Globs that a workspace adds to the default path rules.
 type PathRules struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -561,7 +729,7 @@ type PathRules struct {
 
 func (x *PathRules) Reset() {
 	*x = PathRules{}
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +741,7 @@ func (x *PathRules) String() string {
 func (*PathRules) ProtoMessage() {}
 
 func (x *PathRules) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +754,7 @@ func (x *PathRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRules.ProtoReflect.Descriptor instead.
 func (*PathRules) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{6}
+	return file_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PathRules) GetAtomic() []string {
@@ -670,7 +838,7 @@ type MergeRule struct {
 
 func (x *MergeRule) Reset() {
 	*x = MergeRule{}
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +850,7 @@ func (x *MergeRule) String() string {
 func (*MergeRule) ProtoMessage() {}
 
 func (x *MergeRule) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +863,7 @@ func (x *MergeRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRule.ProtoReflect.Descriptor instead.
 func (*MergeRule) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{7}
+	return file_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MergeRule) GetGlob() string {
@@ -741,7 +909,7 @@ type GenerationInfo struct {
 
 func (x *GenerationInfo) Reset() {
 	*x = GenerationInfo{}
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +921,7 @@ func (x *GenerationInfo) String() string {
 func (*GenerationInfo) ProtoMessage() {}
 
 func (x *GenerationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +934,7 @@ func (x *GenerationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationInfo.ProtoReflect.Descriptor instead.
 func (*GenerationInfo) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{8}
+	return file_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GenerationInfo) GetGeneration() uint64 {
@@ -908,7 +1076,7 @@ type WorkspaceInfo struct {
 
 func (x *WorkspaceInfo) Reset() {
 	*x = WorkspaceInfo{}
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1088,7 @@ func (x *WorkspaceInfo) String() string {
 func (*WorkspaceInfo) ProtoMessage() {}
 
 func (x *WorkspaceInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1101,7 @@ func (x *WorkspaceInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkspaceInfo.ProtoReflect.Descriptor instead.
 func (*WorkspaceInfo) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{9}
+	return file_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WorkspaceInfo) GetId() []byte {
@@ -1037,14 +1205,16 @@ type ForkSource struct {
 	// The fork's mark: its generation that was last merged into the source, or 0.
 	MergedGeneration uint64 `protobuf:"varint,4,opt,name=merged_generation,json=mergedGeneration,proto3" json:"merged_generation,omitempty"`
 	// The sorted globs whose reads the fork's commits have tracked. Its merges count each match as read.
-	TrackReads    []string `protobuf:"bytes,5,rep,name=track_reads,json=trackReads,proto3" json:"track_reads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TrackReads []string `protobuf:"bytes,5,rep,name=track_reads,json=trackReads,proto3" json:"track_reads,omitempty"`
+	// The source's generations that the fork's merges have made, ascending. Only GetWorkspace fills it, on a node that supports version 5.
+	MergeGenerations []uint64 `protobuf:"varint,6,rep,packed,name=merge_generations,json=mergeGenerations,proto3" json:"merge_generations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ForkSource) Reset() {
 	*x = ForkSource{}
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1226,7 @@ func (x *ForkSource) String() string {
 func (*ForkSource) ProtoMessage() {}
 
 func (x *ForkSource) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1239,7 @@ func (x *ForkSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkSource.ProtoReflect.Descriptor instead.
 func (*ForkSource) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{10}
+	return file_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ForkSource) GetWorkspaceId() []byte {
@@ -1103,6 +1273,13 @@ func (x *ForkSource) GetMergedGeneration() uint64 {
 func (x *ForkSource) GetTrackReads() []string {
 	if x != nil {
 		return x.TrackReads
+	}
+	return nil
+}
+
+func (x *ForkSource) GetMergeGenerations() []uint64 {
+	if x != nil {
+		return x.MergeGenerations
 	}
 	return nil
 }
@@ -1155,7 +1332,17 @@ const file_common_proto_rawDesc = "" +
 	"\x15needs_acknowledgement\x18\x06 \x01(\bR\x14needsAcknowledgement\x128\n" +
 	"\x18concerns_earlier_request\x18\a \x01(\bR\x16concernsEarlierRequest\x12\"\n" +
 	"\ris_wrong_cell\x18. \x01(\bR\visWrongCell\x12-\n" +
-	"\x12unkeyed_generation\x18/ \x01(\x04R\x11unkeyedGeneration\"\xb6\x03\n" +
+	"\x12unkeyed_generation\x18/ \x01(\x04R\x11unkeyedGeneration\"\xad\x01\n" +
+	"\rSkippedReport\x120\n" +
+	"\askipped\x18\x01 \x01(\v2\x16.snapws.v1.SkippedListR\askipped\x128\n" +
+	"\vregenerable\x18\x02 \x01(\v2\x16.snapws.v1.SkippedListR\vregenerable\x120\n" +
+	"\aoutputs\x18\x03 \x01(\v2\x16.snapws.v1.SkippedListR\aoutputs\":\n" +
+	"\fSkippedEntry\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"g\n" +
+	"\vSkippedList\x121\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.snapws.v1.SkippedEntryR\aentries\x12%\n" +
+	"\x0eunlisted_count\x18\x02 \x01(\x04R\runlistedCount\"\xb6\x03\n" +
 	"\tPathRules\x12\x16\n" +
 	"\x06atomic\x18\x01 \x03(\tR\x06atomic\x12 \n" +
 	"\vregenerable\x18\x02 \x03(\tR\vregenerable\x12\x18\n" +
@@ -1223,7 +1410,7 @@ const file_common_proto_rawDesc = "" +
 	"forkSource\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbb\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x01\n" +
 	"\n" +
 	"ForkSource\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x1c\n" +
@@ -1233,7 +1420,8 @@ const file_common_proto_rawDesc = "" +
 	"generation\x12+\n" +
 	"\x11merged_generation\x18\x04 \x01(\x04R\x10mergedGeneration\x12\x1f\n" +
 	"\vtrack_reads\x18\x05 \x03(\tR\n" +
-	"trackReads*i\n" +
+	"trackReads\x12+\n" +
+	"\x11merge_generations\x18\x06 \x03(\x04R\x10mergeGenerations*i\n" +
 	"\tEntryKind\x12\x15\n" +
 	"\x11ENTRY_KIND_ABSENT\x10\x00\x12\x13\n" +
 	"\x0fENTRY_KIND_FILE\x10\x01\x12\x18\n" +
@@ -1253,7 +1441,7 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_common_proto_goTypes = []any{
 	(EntryKind)(0),         // 0: snapws.v1.EntryKind
 	(*Entry)(nil),          // 1: snapws.v1.Entry
@@ -1262,31 +1450,38 @@ var file_common_proto_goTypes = []any{
 	(*PathChange)(nil),     // 4: snapws.v1.PathChange
 	(*Conflict)(nil),       // 5: snapws.v1.Conflict
 	(*Error)(nil),          // 6: snapws.v1.Error
-	(*PathRules)(nil),      // 7: snapws.v1.PathRules
-	(*MergeRule)(nil),      // 8: snapws.v1.MergeRule
-	(*GenerationInfo)(nil), // 9: snapws.v1.GenerationInfo
-	(*WorkspaceInfo)(nil),  // 10: snapws.v1.WorkspaceInfo
-	(*ForkSource)(nil),     // 11: snapws.v1.ForkSource
-	nil,                    // 12: snapws.v1.Conflict.LabelsEntry
-	nil,                    // 13: snapws.v1.PathRules.LabelsEntry
-	nil,                    // 14: snapws.v1.GenerationInfo.LabelsEntry
-	nil,                    // 15: snapws.v1.WorkspaceInfo.LabelsEntry
+	(*SkippedReport)(nil),  // 7: snapws.v1.SkippedReport
+	(*SkippedEntry)(nil),   // 8: snapws.v1.SkippedEntry
+	(*SkippedList)(nil),    // 9: snapws.v1.SkippedList
+	(*PathRules)(nil),      // 10: snapws.v1.PathRules
+	(*MergeRule)(nil),      // 11: snapws.v1.MergeRule
+	(*GenerationInfo)(nil), // 12: snapws.v1.GenerationInfo
+	(*WorkspaceInfo)(nil),  // 13: snapws.v1.WorkspaceInfo
+	(*ForkSource)(nil),     // 14: snapws.v1.ForkSource
+	nil,                    // 15: snapws.v1.Conflict.LabelsEntry
+	nil,                    // 16: snapws.v1.PathRules.LabelsEntry
+	nil,                    // 17: snapws.v1.GenerationInfo.LabelsEntry
+	nil,                    // 18: snapws.v1.WorkspaceInfo.LabelsEntry
 }
 var file_common_proto_depIdxs = []int32{
 	0,  // 0: snapws.v1.Entry.kind:type_name -> snapws.v1.EntryKind
-	12, // 1: snapws.v1.Conflict.labels:type_name -> snapws.v1.Conflict.LabelsEntry
+	15, // 1: snapws.v1.Conflict.labels:type_name -> snapws.v1.Conflict.LabelsEntry
 	5,  // 2: snapws.v1.Error.conflicts:type_name -> snapws.v1.Conflict
-	8,  // 3: snapws.v1.PathRules.merge:type_name -> snapws.v1.MergeRule
-	13, // 4: snapws.v1.PathRules.labels:type_name -> snapws.v1.PathRules.LabelsEntry
-	14, // 5: snapws.v1.GenerationInfo.labels:type_name -> snapws.v1.GenerationInfo.LabelsEntry
-	7,  // 6: snapws.v1.WorkspaceInfo.rules:type_name -> snapws.v1.PathRules
-	15, // 7: snapws.v1.WorkspaceInfo.labels:type_name -> snapws.v1.WorkspaceInfo.LabelsEntry
-	11, // 8: snapws.v1.WorkspaceInfo.fork_source:type_name -> snapws.v1.ForkSource
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 3: snapws.v1.SkippedReport.skipped:type_name -> snapws.v1.SkippedList
+	9,  // 4: snapws.v1.SkippedReport.regenerable:type_name -> snapws.v1.SkippedList
+	9,  // 5: snapws.v1.SkippedReport.outputs:type_name -> snapws.v1.SkippedList
+	8,  // 6: snapws.v1.SkippedList.entries:type_name -> snapws.v1.SkippedEntry
+	11, // 7: snapws.v1.PathRules.merge:type_name -> snapws.v1.MergeRule
+	16, // 8: snapws.v1.PathRules.labels:type_name -> snapws.v1.PathRules.LabelsEntry
+	17, // 9: snapws.v1.GenerationInfo.labels:type_name -> snapws.v1.GenerationInfo.LabelsEntry
+	10, // 10: snapws.v1.WorkspaceInfo.rules:type_name -> snapws.v1.PathRules
+	18, // 11: snapws.v1.WorkspaceInfo.labels:type_name -> snapws.v1.WorkspaceInfo.LabelsEntry
+	14, // 12: snapws.v1.WorkspaceInfo.fork_source:type_name -> snapws.v1.ForkSource
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -1300,7 +1495,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,13 +5,9 @@ package knownbugs
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/expectedfailure"
@@ -62,23 +58,6 @@ func (f *fixture) mountWithExactTracking(directory, glob string) {
 		f.t.Skip("this kernel has no exact read tracking")
 	}
 	require.Equal(f.t, "exact", mount.ReadTracking)
-}
-
-func TestReadThroughAnAbsoluteLinkToTheRootIsNotTracked(t *testing.T) {
-	f := startFixture(t, testcluster.Config{Backend: testcluster.Overlay})
-	source, directory := f.NewDirectory(), f.NewPath()
-	f.writeFile(source, "limit", "500")
-	require.NoError(t, os.Symlink(directory, filepath.Join(source, "policy")))
-	f.Create("ws", source)
-	f.mountWithExactTracking(directory, "/policy")
-	f.writeFile(directory, "refund", f.readFile(directory, "policy", "limit"))
-	f.commitFile("limit", "50")
-	expectedfailure.Run(t, "link-to-the-root-is-not-tracked", `^the commit was saved`, func() error {
-		if f.tryCommit(directory, client.CommitOptions{}) {
-			return errors.New("the commit was saved after a stale read of policy/limit")
-		}
-		return nil
-	})
 }
 
 func TestReadThroughARemovedLinkIsNotTracked(t *testing.T) {
@@ -133,50 +112,6 @@ func TestRestOfAPartlyMergedProposalIsSuperseded(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, mergeProposal(client.CommitOptions{Paths: []string{"second"}, AcceptSuperseded: true}))
-}
-
-func TestRepeatOfAnImportListsNoSkippedPath(t *testing.T) {
-	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
-	source := f.NewDirectory()
-	require.NoError(t, unix.Mkfifo(filepath.Join(source, "pipe"), 0o644))
-	archive := testcluster.RunTool(t, "tar", "-c", "-C", source, "pipe")
-	countSkippedPaths := func() int {
-		result, err := f.client.Create(t.Context(), "ws", client.CreateOptions{FromTar: strings.NewReader(archive), RequestID: "import"})
-		require.NoError(t, err)
-		return len(result.Skipped)
-	}
-	require.Equal(t, 1, countSkippedPaths())
-	expectedfailure.Run(t, "repeat-hides-the-unsaved-paths", `^the repeat lists 0 `, func() error {
-		if skippedCount := countSkippedPaths(); skippedCount != 1 {
-			return fmt.Errorf("the repeat lists %d skipped paths, expected 1", skippedCount)
-		}
-		return nil
-	})
-}
-
-func TestLaterForkMergeIgnoresAnUndoneChange(t *testing.T) {
-	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
-	f.createWorkspace("ws", map[string]string{"file": "base"})
-	_, exitCode := f.RunCLI(f.executor, "fork", "ws", "fork")
-	require.Zero(t, exitCode)
-	directory := f.mountWorkspace("fork")
-	mergeFile := func(path string) error {
-		f.writeFile(directory, path, "fork")
-		f.commitMount(directory)
-		_, err := f.client.Merge(t.Context(), "ws", client.MergeOptions{Fork: "fork"})
-		return err
-	}
-	require.NoError(t, mergeFile("unrelated"))
-	f.commitFile("file", "changed")
-	f.commitFile("file", "base")
-	expectedfailure.Run(t, "later-fork-merge-ignores-an-undone-change", `^the merge was saved`, func() error {
-		err := mergeFile("file")
-		if err == nil {
-			return errors.New("the merge was saved although other commits had changed its path")
-		}
-		require.ErrorIs(t, err, client.ErrConflict)
-		return nil
-	})
 }
 
 func TestTouchedFileWithTheContentOfADeletedOneConflicts(t *testing.T) {

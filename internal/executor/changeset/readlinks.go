@@ -23,7 +23,8 @@ type route struct {
 }
 
 // A lookup finds the routes of one link. A path that leaves the tree can return under any name, because the run can see its mount
-// anywhere. So it continues with each of its suffixes that starts with a name in the root. It ends at the root if it names one of roots, or a directory above that.
+// anywhere. So it continues with each of its suffixes that starts with a name in the root.
+// It ends at the root if it names one of roots, or a directory above that.
 type lookup struct {
 	tree   manifest.Tree
 	roots  []string

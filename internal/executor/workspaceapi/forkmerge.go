@@ -3,9 +3,11 @@ package workspaceapi
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/writeback"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -63,7 +65,14 @@ func (s *Service) mergeForkOnce(ctx context.Context, request *pb.MergeRequest, f
 		return nil, err
 	}
 	defer s.session.CloseMount(pinnedSource.MountID)
-	proposal, err := s.writer.OpenFork(ctx, pinnedSource, pinnedFork, source.GetGeneration())
+	var isOwnMerge func(generation uint64) bool
+	if len(origin.GetMergeGenerations()) > 0 || s.storage.IsActive(format.StateVersion5) {
+		isOwnMerge = func(generation uint64) bool {
+			_, isListed := slices.BinarySearch(origin.GetMergeGenerations(), generation)
+			return isListed
+		}
+	}
+	proposal, err := s.writer.OpenFork(ctx, pinnedSource, pinnedFork, source.GetGeneration(), isOwnMerge)
 	if err != nil {
 		return nil, err
 	}

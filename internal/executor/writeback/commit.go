@@ -288,7 +288,7 @@ func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []
 		OutputInputs: c.times.outputInputs, RemovedOutputs: c.times.removedOutputs, HeldReservationId: c.record.GetReservationId(),
 		ChangeSetIds: c.GetCopyGroups().GetIds(), CopyEpoch: c.getCopyEpoch(), RebasedGeneration: c.GetRebased().GetGeneration(),
 		Provisional: c.request.GetProvisional() || c.mayMerge() || len(c.readPreconditions) > 0,
-		Subject:     access.GetSubject(ctx), ForkMerge: c.proposal.getForkMerge(),
+		Subject:     access.GetSubject(ctx), ForkMerge: c.proposal.getForkMerge(), SkippedReport: c.newSkippedReport(p),
 	}}
 	if c.record.GetWorkspace().GetForkSource() != nil {
 		command.GetCommit().TrackReads = slices.Concat(c.record.GetTrackedReads().GetGlobs(), c.reads.GetGlobs())

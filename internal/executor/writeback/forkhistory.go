@@ -13,10 +13,32 @@ import (
 // that a commit has changed since base. A path that none has changed has not been saved, whatever merged has.
 type forkHistory struct {
 	// base is the source generation, merged the fork at its mark, own the fork's head, and head that of the source.
-	base, merged, own, head manifest.Tree
-	headGeneration          uint64
-	// getChangedGeneration returns the last generation of the source that changed the content of a path of listAmbiguousPaths.
-	getChangedGeneration func(path string) uint64
+	base, merged, own, head        manifest.Tree
+	baseGeneration, headGeneration uint64
+	// isOwnMerge may be nil. No commit then counts as another's.
+	isOwnMerge func(generation uint64) bool
+	// entries has the history of the paths of listAmbiguousPaths.
+	entries map[string]headEntry
+}
+
+// getChangedGeneration returns the last generation of the source that changed the content of path.
+func (h *forkHistory) getChangedGeneration(path string) uint64 {
+	return uint64(h.entries[path].changedGeneration)
+}
+
+func (h *forkHistory) isOtherCommit(generation uint64) bool {
+	return generation > h.baseGeneration && h.isOwnMerge != nil && !h.isOwnMerge(generation)
+}
+
+// findBaseGeneration returns the base of entry, one of merged whose content the head has. That is the head, unless another commit has restored that content.
+func (h *forkHistory) findBaseGeneration(entry manifest.Entry) uint64 {
+	switch changed := h.getChangedGeneration(entry.Path); {
+	case !h.isOtherCommit(changed):
+		return h.headGeneration
+	case entry.Kind == manifest.Directory:
+		return changed - 1 // New entries then conflict only if that commit has created the directory again.
+	}
+	return 0 // A later base would count as a source of the chunks.
 }
 
 // mayBeUnsaved reports whether the head has the base's content in place of entry, which is one of merged.
@@ -44,16 +66,21 @@ func (h *forkHistory) listAmbiguousPaths() (paths []string) {
 			paths = append(paths, entry.Path)
 		}
 	}
-	for _, entry := range manifest.Diff(h.own, h.merged) {
+	for own, entry := range manifest.Diff(h.own, h.merged) {
 		if h.hasContendedTime(entry) {
 			paths = append(paths, entry.Path)
+		} else if h.isOwnMerge != nil && !own.HasSameContent(entry) && h.hasHistory(entry.Path) {
+			paths = append(paths, entry.Path)
+			if parent, _ := manifest.SplitPath(entry.Path); parent != "" && !entry.Exists() {
+				paths = append(paths, parent)
+			}
 		}
 	}
-	return paths
+	return slices.Compact(slices.Sorted(slices.Values(paths)))
 }
 
 // removeUnsavedChanges gives merged the base's entry at each path that no commit has changed since baseGeneration. It reports whether there was one.
-func (h *forkHistory) removeUnsavedChanges(baseGeneration uint64) bool {
+func (h *forkHistory) removeUnsavedChanges() bool {
 	var originals []manifest.Entry
 	isUnsaved := map[string]bool{}
 	for original, entry := range manifest.Diff(h.base, h.merged) {
@@ -64,7 +91,7 @@ func (h *forkHistory) removeUnsavedChanges(baseGeneration uint64) bool {
 		hasParent := parent == "" || isUnsaved[parent] || h.merged.Get(parent).Kind == manifest.Directory
 		isUnchanged := isUnsaved[parent]
 		if h.hasHistory(entry.Path) {
-			isUnchanged = h.getChangedGeneration(entry.Path) <= baseGeneration
+			isUnchanged = h.getChangedGeneration(entry.Path) <= h.baseGeneration
 		}
 		if isUnchanged && hasParent {
 			isUnsaved[entry.Path], originals = true, append(originals, original)
@@ -98,7 +125,7 @@ func (h *forkHistory) hasOtherCommit() bool {
 	return false
 }
 
-// listSavedPaths bases a path whose merged content the head has on the head. Any other one that differs from base has diverged.
+// listSavedPaths bases a path whose merged content the head has on findBaseGeneration. Any other one that differs from base has diverged.
 func (h *forkHistory) listSavedPaths() (savedPaths []*pb.SavedPath) {
 	isListed := map[string]bool{}
 	// The second difference has the paths that the merges changed and changed back.
@@ -112,7 +139,7 @@ func (h *forkHistory) listSavedPaths() (savedPaths []*pb.SavedPath) {
 			case h.hasContendedTime(entry): // With this base, the time yields to that of another commit, and not to one of the merges.
 				saved.BaseGeneration = min(h.getChangedGeneration(entry.Path), h.headGeneration)
 			case entry.HasSameContent(h.head.Get(entry.Path)):
-				saved.BaseGeneration = h.headGeneration
+				saved.BaseGeneration = h.findBaseGeneration(entry)
 			default:
 				saved.Diverged = !entry.HasSameContent(h.base.Get(entry.Path))
 			}

@@ -25,8 +25,8 @@ type PinnedTree struct {
 func describeForkProposal(fork string) string { return fmt.Sprintf("fork %q", fork) }
 
 // OpenFork returns the changes of fork since its last merge, as those of one mount of source that has made all of its merges.
-// fork also pins its mark. If it has one, source also pins headGeneration.
-func (w *Writer) OpenFork(ctx context.Context, source, fork PinnedTree, headGeneration uint64) (*Proposal, error) {
+// fork also pins its mark. If it has one, source also pins headGeneration. isOwnMerge is nil if storage cannot tell the generations of those merges.
+func (w *Writer) OpenFork(ctx context.Context, source, fork PinnedTree, headGeneration uint64, isOwnMerge func(generation uint64) bool) (*Proposal, error) {
 	info := fork.Result.GetWorkspace()
 	p, err := w.openProposal(source.MountID, source.Result, source.Tree, describeForkProposal(info.GetName()))
 	if err != nil {
@@ -58,18 +58,19 @@ func (w *Writer) OpenFork(ctx context.Context, source, fork PinnedTree, headGene
 		return nil, err
 	}
 	history := forkHistory{base: source.Tree, merged: merged, own: fork.Tree, head: head, headGeneration: headGeneration}
+	history.baseGeneration, history.isOwnMerge = p.state.record.GetGeneration(), isOwnMerge
 	reading, err := p.state.readHead(ctx, history.listAmbiguousPaths())
 	if err != nil {
 		return nil, err
 	}
-	history.getChangedGeneration = func(path string) uint64 { return uint64(reading.entries[path].changedGeneration) }
+	history.entries = reading.entries
 	// The head has the work of the earlier merges, so it stands for their last generation.
 	state := p.state.state
 	state.LastGeneration = headGeneration
 	if state.LastGenerationId, err = p.state.readGenerationID(ctx, headGeneration); err != nil {
 		return nil, err
 	}
-	hasUnsavedChanges := history.removeUnsavedChanges(p.state.record.GetGeneration())
+	hasUnsavedChanges := history.removeUnsavedChanges()
 	// The saved tree is still the source generation, so these are the changes that any of the merges may have omitted.
 	mark := snapshot.NewCapture(merged, nil, p.readChunk)
 	changes, _, err := p.state.findChanges(ctx, mark)
@@ -92,7 +93,7 @@ func assumeAllRead(globs []string, trees []manifest.Tree) *pb.TrackedReads {
 	}
 	tracked := &pb.TrackedReads{Globs: globs, IsAll: true}
 	for _, tree := range trees {
-		filter, _ := changeset.NewReadFilter(globs, tree) // The commit reports an invalid glob.
+		filter, _ := changeset.NewReadFilter(globs, tree, nil) // The commit reports an invalid glob.
 		for _, key := range filter.ListIndirectKeys() {
 			tracked.Keys = append(tracked.Keys, []byte(key))
 		}

@@ -45,10 +45,12 @@ func (w *Writer) Import(ctx context.Context, create *pb.CreateWorkspace, request
 	if err != nil {
 		return nil, err
 	}
+	skipped := ListUnimportedPaths(capture, locks)
+	create.SkippedReport = newSkippedReport(requestKey, skipped, noSavedPaths)
 	if err := w.publishTree(ctx, create, tree, capture.ReadChunk, nil, submit); err != nil {
 		return nil, err
 	}
-	response.Skipped = ListUnimportedPaths(capture, locks)
+	response.Skipped = skipped
 	return response, nil
 }
 
@@ -78,6 +80,7 @@ func (l *CommitState) commitToForkIn(ctx context.Context, target *Writer, reques
 	} else if earlier != nil {
 		return &pb.CommitResponse{
 			Workspace: earlier.GetWorkspace(), Generation: earlier.GetGeneration(), GenerationId: earlier.GetGenerationId(), Changed: true, Attempts: 1, Replayed: true,
+			Skipped: earlier.GetSkipped(),
 		}, nil
 	}
 	capture, err := captureMount(ctx)
@@ -99,6 +102,7 @@ func (l *CommitState) commitToForkIn(ctx context.Context, target *Writer, reques
 	// The fork gets a store that was only read as the mount has it, because its saved version may have been collected.
 	skipped = slices.DeleteFunc(skipped, func(path *pb.SkippedPath) bool { return strings.HasPrefix(path.GetReason(), readerReasonPrefix) })
 	tree := removeSkippedPaths(capture.Tree, skipped[len(capture.Skipped):])
+	create.SkippedReport = newSkippedReport(request.GetRequestKey(), skipped, noSavedPaths)
 	var response *pb.CommitResponse
 	read := l.explainCollected(capture.ReadChunk)
 	submit := func() (isPending bool, err error) {
@@ -263,6 +267,6 @@ func (w *Writer) publishTree(
 func NewCreateResponse(result *pb.Result) *pb.CreateResponse {
 	return &pb.CreateResponse{
 		Workspace: result.GetWorkspace().GetName(), Generation: result.GetGeneration().GetGeneration(), Replayed: result.GetReplayed(),
-		GenerationId: ComputeGenerationID(result.GetGeneration()), ExpiresNs: result.GetWorkspace().GetExpiresNs(),
+		GenerationId: ComputeGenerationID(result.GetGeneration()), ExpiresNs: result.GetWorkspace().GetExpiresNs(), Skipped: listRecordedSkipped(result),
 	}
 }

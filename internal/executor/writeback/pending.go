@@ -192,8 +192,12 @@ func (l *CommitState) savePendingPages(result *pb.Result, response *pb.CommitRes
 }
 
 func (l *CommitState) newReplayedResponse(result *pb.Result) *pb.CommitResponse {
-	return l.addGenerationID(&pb.CommitResponse{
+	response := &pb.CommitResponse{
 		Workspace: l.record.GetWorkspace().GetName(), Generation: result.GetGeneration().GetGeneration(),
 		Changed: !result.GetOmissions().GetIsComplete(), Attempts: 1, Replayed: true,
-	}, result.GetGeneration())
+	}
+	if l.isTransient {
+		response.Skipped = append(listRecordedSkipped(result), listYieldedTimes(result)...)
+	}
+	return l.addGenerationID(response, result.GetGeneration())
 }

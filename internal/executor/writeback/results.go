@@ -64,7 +64,9 @@ func (c *commit) sendWithoutPayload(ctx context.Context, p *proposal, arguments 
 	}
 	command := c.storage.NewCommand()
 	command.RequestKey, command.RequestArguments = c.request.GetRequestKey(), arguments
-	command.Operation = &pb.Command_Commit{Commit: &pb.Commit{WorkspaceId: c.workspaceID.Bytes(), UnchangedGeneration: unchangedGeneration}}
+	command.Operation = &pb.Command_Commit{Commit: &pb.Commit{
+		WorkspaceId: c.workspaceID.Bytes(), UnchangedGeneration: unchangedGeneration, SkippedReport: c.newSkippedReport(p),
+	}}
 	pending := &pb.PendingCommit{Command: command, Response: c.newResponse(p), OmitsOutputs: p.omitsOutputs, ChangesDigest: c.computeKeyedDigest()}
 	pageBytes, err := c.addPendingPaths(pending, c.addDirectoryIDs(p.savedPaths))
 	if err != nil {

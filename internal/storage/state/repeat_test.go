@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -44,4 +45,23 @@ func TestRepeatOfWhatAnEarlierLeaderEncodedGetsItsFirstResult(t *testing.T) {
 	require.Equal(t, first, c.Accept(command).GetGeneration().GetGeneration())
 	c.RaiseFormatVersion()
 	require.Equal(t, first, c.Accept(command).GetGeneration().GetGeneration())
+}
+
+func TestSkippedReportIsRecordedSinceVersion5WithinItsLimit(t *testing.T) {
+	c := statetest.NewAtVersion4(t)
+	c.Create("w")
+	isRecorded := func(key string, pathBytes int) bool {
+		command := c.Open("w", 0).NewCommit(statetest.NewDelta(key + "=1"))
+		command.RequestKey = key
+		command.GetCommit().SkippedReport = &pb.SkippedReport{Skipped: &pb.SkippedList{Entries: []*pb.SkippedEntry{{Path: make([]byte, pathBytes)}}}}
+		c.Accept(proto.CloneOf(command))
+		command.RequestId, command.GetCommit().SkippedReport = nil, nil
+		repeat := c.Accept(command)
+		require.True(t, repeat.GetReplayed())
+		return repeat.GetSkippedReport() != nil
+	}
+	require.False(t, isRecorded("a", 1))
+	c.RaiseFormatVersion()
+	require.True(t, isRecorded("b", 1))
+	require.False(t, isRecorded("c", format.MaxSkippedReportBytes))
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -86,6 +87,10 @@ func (t *transaction) recordKeyedResult(r request, result *pb.Result) {
 	hasArguments := len(r.RequestArguments) > 1 && t.isActive(format.StateVersion5)
 	if len(r.RequestArguments) <= format.MaxRequestArguments && (r.GetCommit().GetUnchangedGeneration() == 0 || hasArguments) {
 		result.RequestArguments = r.RequestArguments
+	}
+	report := cmp.Or(r.GetCommit().GetSkippedReport(), r.GetCreateWorkspace().GetSkippedReport())
+	if result.Error == nil && t.isActive(format.StateVersion5) && proto.Size(report) <= format.MaxSkippedReportBytes {
+		result.SkippedReport = report
 	}
 	value, chargedName := t.encodeResult(result), t.getChargedName(r.Command, result)
 	t.set(keys[0], value)

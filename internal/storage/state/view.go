@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/quillfern/snapws/internal/format/chunk"
@@ -52,7 +54,14 @@ func (v *View) GetWorkspace(request *pb.GetWorkspaceRequest) (_ *pb.WorkspaceInf
 	if err != nil {
 		return nil, err
 	}
-	return v.describeWithLabels(workspace), nil
+	info := v.describeWithLabels(workspace)
+	if len(workspace.ForkMerges) > 0 {
+		info.ForkSource = proto.CloneOf(info.ForkSource)
+	}
+	for _, merge := range workspace.ForkMerges {
+		info.ForkSource.MergeGenerations = append(info.ForkSource.MergeGenerations, merge.LastGeneration)
+	}
+	return info, nil
 }
 
 // GetWorkspaceName returns "" for a workspace that no longer exists.
