@@ -14,3 +14,5 @@ The read is bound by the processor, so the gain is mostly in traffic.
 
 The download starts after the search, which may load four workspaces. That delay was not measured for sources that have nothing in common. Reads of missing content do not wait for it.
 Names are only in memory, so a workspace is a source again once it has been opened after a restart.
+
+The sources have since been chosen [by a sample of the download](bulk-transfer.md#sources-in-the-same-cache).
