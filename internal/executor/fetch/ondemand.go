@@ -196,7 +196,7 @@ func (v *View) waitForContent(ctx context.Context) error {
 	return o.completeView(ctx, own)
 }
 
-// A completion downloads what a view lacks. It ends with the view.
+// A completion downloads what a view lacks. It outlasts the view, so that the workspace's next mount is warm.
 type completion struct {
 	view   *View
 	cancel context.CancelFunc
@@ -208,7 +208,6 @@ func (o *operation) startCompletion(view *View) {
 	view.request = o.request
 	view.request.CatchUp = nil // The view would keep it in memory.
 	ctx, cancel := context.WithCancel(f.ctx)
-	view.cancelCompletion = cancel
 	c := &completion{view: view, cancel: cancel, done: make(chan struct{})}
 	f.completions.Store(c, nil)
 	o.retain()

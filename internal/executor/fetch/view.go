@@ -63,8 +63,6 @@ type View struct {
 	workspace *workspace
 	// session is the device server that shows the incomplete segments, or nil.
 	session *device.Session
-	// cancelCompletion is set if the view began incomplete.
-	cancelCompletion context.CancelFunc
 	// request is set if the view began incomplete.
 	request          Request
 	forbidsReadahead bool
@@ -243,9 +241,6 @@ func (w *workspace) readOrFetchChunk(ctx context.Context, ref chunk.Ref, buffer 
 // Release ends the view. Further calls do nothing.
 func (v *View) Release() {
 	if !v.isReleased.Swap(true) {
-		if v.cancelCompletion != nil {
-			v.cancelCompletion()
-		}
 		v.Pin.Release()
 		v.workspace.release()
 	}
