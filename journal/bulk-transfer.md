@@ -1,7 +1,7 @@
 # The cost of downloads that nobody waits for
 
 Cold runs fetch 5.5 times what they read, and receiving from peers and serving them was 63% of the executors' profile ([where-the-time-goes.md](where-the-time-goes.md)).
-The aim was half the executors' processor time for each cold light run, its background download included. **That was missed.** It fell by half where a peer is the source, and not at all where storage is.
+The aim was half the executors' processor time for each cold light run, its background download included. **That was missed.** It fell by 43% where a peer is the source, and not at all where storage is.
 
 Unless marked, figures are from a shared 32-core Xeon virtual machine with Linux 7.3 over loopback, with each executor bound to its own core. The workspace has 500 MB in 20,000 files, and 370 MB compressed.
 Builds alternated, and every run is listed.
