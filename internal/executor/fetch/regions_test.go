@@ -37,8 +37,8 @@ func TestScanLeavesASkippedDirectoryToTheBackground(t *testing.T) {
 		}
 		startTime := time.Now()
 		readFiles(files[:sourceCount])
-		require.True(t, view.workspace.listDownloads()[0].isScanning())
 		require.Less(t, storage.sentBytes.Load(), int64(sourceCount*fileSize+(scanRadius+2)*batchBytes))
+		require.True(t, view.workspace.listDownloads()[0].isScanning())
 
 		readFiles(files[sourceCount:])
 		require.Less(t, time.Since(startTime), trickleInterval, "the scan waited for background work")
