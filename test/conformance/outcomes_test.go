@@ -245,6 +245,7 @@ func testTimeout(d driver, mock *mockServer) {
 	mock.setFault("", func(_ http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
 		<-request.Context().Done()
+		panic(http.ErrAbortHandler) // An implicit 200 could reach the client between its TLS alert and its close.
 	})
 	// On a busy machine a short timeout can expire before the request is sent, and the result is then unavailable.
 	for timeoutMs := int64(100); ; timeoutMs *= 2 {

@@ -64,6 +64,7 @@ func (s *stalledServer) ServeHTTP(_ http.ResponseWriter, request *http.Request) 
 	body, _ := io.ReadAll(request.Body)
 	s.bodies <- string(body)
 	<-request.Context().Done()
+	panic(http.ErrAbortHandler) // An implicit 200 could reach the client between its TLS alert and its close.
 }
 
 // abandonCommands sends commandCount commands at once, and cancels them when the server has them all.
