@@ -20,12 +20,21 @@ const (
 	maxUncountedApplyCost = 256
 	// The log carries inline content to each follower, which counts one for each inlineBytesPerCost. A budget is then one window of Raft.
 	inlineBytesPerCost = 64
+	// While the log is congested, a budget is 256 KiB. Inline content then comes only from the commits that began before.
+	congestedInlineBytesPerCost = 8
 	// maxProbedSteps bounds the trial of a commit's globs and listings. If it does not end, the commit counts as the whole of its namespace's budget.
 	maxProbedSteps = 2048
 )
 
 func hasScanningPrecondition(commit *pb.Commit) bool {
 	return slices.ContainsFunc(commit.GetPreconditions(), func(p *pb.Precondition) bool { return p.GetGlob() != "" || p.GetIsListing() })
+}
+
+func countInlineBytes(command *pb.Command) (byteCount int) {
+	for _, inline := range state.GetDelta(command).GetInlineChunks() {
+		byteCount += len(inline.GetData())
+	}
+	return byteCount
 }
 
 // estimateApplyCost leaves out the scans of preconditions.
@@ -36,9 +45,7 @@ func estimateApplyCost(command *pb.Command) int {
 		ancestors.AddPath(string(change.GetEntry().GetPath()))
 	}
 	cost := len(changes) + ancestors.GetCount() + len(commit.GetPreconditions())
-	for _, inline := range state.GetDelta(command).GetInlineChunks() {
-		cost += len(inline.GetData()) / inlineBytesPerCost
-	}
+	cost += countInlineBytes(command) / inlineBytesPerCost
 	if len(commit.GetPayload().GetStageId()) > 0 {
 		cost += manifest.MaxBatchChanges
 	}
@@ -47,12 +54,13 @@ func estimateApplyCost(command *pb.Command) int {
 
 // applyBudget bounds the apply cost that each namespace has in the log. It is safe for concurrent use.
 type applyBudget struct {
-	readState func(read func(*state.View) error) error
-	costs     *keyedsemaphore.Semaphore[string]
+	readState          func(read func(*state.View) error) error
+	checkLogCongestion func() bool
+	costs              *keyedsemaphore.Semaphore[string]
 }
 
-func newApplyBudget(readState func(read func(*state.View) error) error) applyBudget {
-	return applyBudget{readState, keyedsemaphore.New[string](maxNamespaceApplyCost)}
+func newApplyBudget(readState func(read func(*state.View) error) error, checkLogCongestion func() bool) applyBudget {
+	return applyBudget{readState, checkLogCongestion, keyedsemaphore.New[string](maxNamespaceApplyCost)}
 }
 
 // findNamespace returns the namespace whose turn command takes. Any will do for an import, which has no name yet, and for a command that apply rejects.
@@ -70,6 +78,9 @@ func (b applyBudget) findNamespace(command *pb.Command) string {
 // admitCommand waits until the budget of its namespace has room for command. It may set command.Rejection.
 func (b applyBudget) admitCommand(ctx context.Context, command *pb.Command) (release func(), _ error) {
 	cost, commit, probedSteps := estimateApplyCost(command), command.GetCommit(), 0
+	if inlineBytes := countInlineBytes(command); inlineBytes > manifest.MaxCongestedInlineBytes && b.checkLogCongestion() {
+		cost += inlineBytes / congestedInlineBytesPerCost
+	}
 	if hasScanningPrecondition(commit) {
 		_ = b.readState(func(view *state.View) (err error) { // Apply reports the preconditions that are invalid.
 			probedSteps, err = view.MeasurePreconditions(commit, maxProbedSteps)

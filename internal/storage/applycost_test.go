@@ -28,7 +28,8 @@ func TestNamespaceHasBoundedApplyCostInTheLog(t *testing.T) {
 			c.Commit(name, statetest.NewDelta(batch...))
 		}
 	}
-	budget := newApplyBudget(c.ReadState)
+	isLogCongested := false
+	budget := newApplyBudget(c.ReadState, func() bool { return isLogCongested })
 	newCommit := func(workspace, glob string, texts ...string) *pb.Command {
 		command := mounts[workspace].NewCommit(statetest.NewDelta(texts...))
 		command.GetCommit().Preconditions = []*pb.Precondition{{Glob: glob}}
@@ -63,4 +64,10 @@ func TestNamespaceHasBoundedApplyCostInTheLog(t *testing.T) {
 	large := newCommit("other/1", "", "large=")
 	large.GetCommit().GetPayload().GetDelta().InlineChunks = []*pb.InlineChunk{{Data: make([]byte, manifest.MaxInlineBytes)}}
 	require.Greater(t, estimateApplyCost(large), manifest.MaxInlineBytes/inlineBytesPerCost)
+	admit(large)()
+	isLogCongested = true
+	admit(large)
+	_, isAcquired := budget.costs.TryAcquire("other", 1)
+	require.False(t, isAcquired)
+	admit(newCommit("other/1", "", "small=1"))()
 }

@@ -20,7 +20,7 @@ import (
 func TestLargeCommitsOfAWorkspaceWaitForEachOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newService(Config{}, nil, nil, nil, nil)
-		s.applyBudget = newApplyBudget(func(func(*state.View) error) error { return nil })
+		s.applyBudget = newApplyBudget(func(func(*state.View) error) error { return nil }, nil)
 		admit := func(workspace id.Workspace, payload *pb.Payload) (func(), error) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()

@@ -100,7 +100,7 @@ func (s *service) newProposeResponse(result *pb.Result, catchUp *pb.ManifestPage
 	configuration, _ := s.replica.GetNewestConfiguration()
 	return &pb.ProposeResponse{
 		Result: result, CatchUp: catchUp, MembershipChangeIndex: configuration.GetPosition().GetIndex(),
-		DownMemberIds: s.replica.ListDownMembers(), MayHaveLostChunks: s.mayHaveLostChunks(),
+		DownMemberIds: s.replica.ListDownMembers(), MayHaveLostChunks: s.mayHaveLostChunks(), IsLogCongested: s.pacer.IsLogCongested(),
 	}
 }
 

@@ -88,7 +88,6 @@ func newService(config Config, self *identity.Identity, local *replica, packs *p
 		manifestStreamSlots: newStreamSlots(maxManifestStreams), manifestScanSlots: semaphore.NewWeighted(maxManifestScans),
 		requestBudgets: newRequestBudgets(), cellScanSlots: keyedsemaphore.NewShared(2, 1), deltaCache: state.NewDeltaCache(),
 		admission: admission.NewController(transport.HasReadBacklog), largeCommitSlots: newLargeCommitSlots(),
-		applyBudget: newApplyBudget(func(read func(*state.View) error) error { return local.ReadState(read) }),
 	}
 }
 

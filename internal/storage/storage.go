@@ -141,6 +141,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	api.verifier, api.members = verify.New(local, packs, packClient), membership.New(raftGroup{local, api}, packs)
 	api.collector, api.unpacedClient, api.pacer = gc.New(local.nodeID, local, packClient, packs), unpacedClient, pacer
+	api.applyBudget = newApplyBudget(local.ReadState, pacer.CheckLogCongestion)
 
 	mux, holders := http.NewServeMux(), tracker.New()
 	path, handler := pbconnect.NewStorageServiceHandler(api, apierror.WithInterceptor(), transport.WithRequestChecks(),

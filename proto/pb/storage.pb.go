@@ -168,8 +168,10 @@ type ProposeResponse struct {
 	DownMemberIds []uint64 `protobuf:"varint,4,rep,packed,name=down_member_ids,json=downMemberIds,proto3" json:"down_member_ids,omitempty"`
 	// The cluster was restored, or members were declared lost, so a retained generation may reference a chunk that has no copy.
 	MayHaveLostChunks bool `protobuf:"varint,15,opt,name=may_have_lost_chunks,json=mayHaveLostChunks,proto3" json:"may_have_lost_chunks,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The log waits for the leader's link, so all but the smallest content belongs in packs.
+	IsLogCongested bool `protobuf:"varint,16,opt,name=is_log_congested,json=isLogCongested,proto3" json:"is_log_congested,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProposeResponse) Reset() {
@@ -233,6 +235,13 @@ func (x *ProposeResponse) GetDownMemberIds() []uint64 {
 func (x *ProposeResponse) GetMayHaveLostChunks() bool {
 	if x != nil {
 		return x.MayHaveLostChunks
+	}
+	return false
+}
+
+func (x *ProposeResponse) GetIsLogCongested() bool {
+	if x != nil {
+		return x.IsLogCongested
 	}
 	return false
 }
@@ -3017,13 +3026,14 @@ const file_storage_proto_rawDesc = "" +
 	"\x13cached_workspace_id\x18\x02 \x01(\fR\x11cachedWorkspaceId\x12+\n" +
 	"\x11cached_generation\x18\x03 \x01(\x04R\x10cachedGeneration\x12#\n" +
 	"\ris_withdrawal\x18\x04 \x01(\bR\fisWithdrawal\x12&\n" +
-	"\x0flimits_catch_up\x18\x14 \x01(\bR\rlimitsCatchUp\"\x81\x02\n" +
+	"\x0flimits_catch_up\x18\x14 \x01(\bR\rlimitsCatchUp\"\xab\x02\n" +
 	"\x0fProposeResponse\x12)\n" +
 	"\x06result\x18\x01 \x01(\v2\x11.snapws.v1.ResultR\x06result\x122\n" +
 	"\bcatch_up\x18\x02 \x01(\v2\x17.snapws.v1.ManifestPageR\acatchUp\x126\n" +
 	"\x17membership_change_index\x18\x03 \x01(\x04R\x15membershipChangeIndex\x12&\n" +
 	"\x0fdown_member_ids\x18\x04 \x03(\x04R\rdownMemberIds\x12/\n" +
-	"\x14may_have_lost_chunks\x18\x0f \x01(\bR\x11mayHaveLostChunks\"R\n" +
+	"\x14may_have_lost_chunks\x18\x0f \x01(\bR\x11mayHaveLostChunks\x12(\n" +
+	"\x10is_log_congested\x18\x10 \x01(\bR\x0eisLogCongested\"R\n" +
 	"\x15ListLostChunksRequest\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"0\n" +

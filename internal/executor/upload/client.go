@@ -18,6 +18,7 @@ import (
 type Storage interface {
 	Submit(ctx context.Context, command *pb.Command) (*pb.Result, error)
 	IsActive(version format.StateVersion) bool
+	IsLogCongested() bool
 }
 
 // Packs stores and locates chunks. packclient.Client documents the methods.

@@ -139,7 +139,10 @@ func countBatchChanges(changes []*pb.Change) int {
 // encodeInline returns as many of the missing chunks as fit inline.
 func (u *Uploader) encodeInline(ctx context.Context, missing []Chunk, read snapshot.ChunkReader) ([]*pb.InlineChunk, error) {
 	var inline []*pb.InlineChunk
-	byteCount := 0
+	byteCount, maxBytes := 0, manifest.MaxInlineBytes
+	if u.storage.IsLogCongested() {
+		maxBytes = manifest.MaxCongestedInlineBytes
+	}
 	for _, m := range missing {
 		hash := m.getRef().Hash
 		encoded := u.encoded[hash]
@@ -152,7 +155,7 @@ func (u *Uploader) encodeInline(ctx context.Context, missing []Chunk, read snaps
 			u.encoded[hash] = encoded
 		}
 		message := &pb.InlineChunk{Hash: hash[:], Data: encoded}
-		if byteCount += proto.Size(message); byteCount > manifest.MaxInlineBytes {
+		if byteCount += proto.Size(message); byteCount > maxBytes {
 			break
 		}
 		inline = append(inline, message)

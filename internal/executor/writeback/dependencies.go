@@ -24,6 +24,7 @@ type Storage interface {
 	QueryActive(ctx context.Context, version format.StateVersion) (bool, error)
 	RequireVersion(ctx context.Context, version format.StateVersion, feature string) error
 	MayHaveLostChunks() bool
+	IsLogCongested() bool
 }
 
 // Packs stores and reads chunks. packclient.Client documents the methods.

@@ -32,6 +32,8 @@ const (
 	MaxAcceptedAncestorBytes = 2 * MaxBatchAncestorBytes
 	// MaxInlineBytes bounds the encoded inline chunks of one delta. More data goes into packs.
 	MaxInlineBytes = 384 << 10
+	// MaxCongestedInlineBytes is what a sender keeps to while the leader reports is_log_congested.
+	MaxCongestedInlineBytes = 4 << 10
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.@+:/-]*$`)

@@ -65,10 +65,11 @@ var (
 // Pacer pauses bulk transfers while Raft's bytes are delayed, and then resumes them at half the throughput.
 // It does nothing while no Raft stream leaves the machine.
 type Pacer struct {
-	streams         streamMonitor
-	egress, ingress direction
-	isPaused        atomic.Bool
-	wakeup          chan struct{}
+	streams           streamMonitor
+	egress, ingress   direction
+	isPaused          atomic.Bool
+	wakeup            chan struct{}
+	logCongestionTime atomic.Pointer[time.Time]
 	// congestionTime and congestedThroughput are used only by Run.
 	congestionTime      time.Time
 	congestedThroughput float64
@@ -134,6 +135,7 @@ func (p *Pacer) adjustRate(isCongested bool, elapsed time.Duration) (throughput 
 	case isCongested:
 		if p.congestionTime = time.Now(); !wasPaused {
 			congestionCount.Inc()
+			p.prolongLogCongestion()
 			if average := max(p.egress.throughput, p.ingress.throughput); average > minRate/2 {
 				p.congestedThroughput = max(average, congestedDecay*p.congestedThroughput)
 				limit = max(min(limit, p.congestedThroughput/2), minRate)

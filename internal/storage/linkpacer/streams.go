@@ -35,6 +35,7 @@ type streamMonitor struct {
 }
 
 type stream struct {
+	peerAddress       string
 	readInfo          func() (*unix.TCPInfo, error)
 	acknowledgedBytes uint64
 	// pendingBytes had been sent and not acknowledged at pendingTime. It is 0 if nothing is pending.
@@ -57,7 +58,9 @@ func newTCPStream(connection syscall.RawConn) *stream {
 
 func (m *streamMonitor) addConnection(connection *net.TCPConn) {
 	if raw, err := connection.SyscallConn(); err == nil && !connection.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() {
-		m.addStream(newTCPStream(raw))
+		added := newTCPStream(raw)
+		added.peerAddress = connection.RemoteAddr().String()
+		m.addStream(added)
 	}
 }
 
