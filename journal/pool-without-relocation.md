@@ -44,6 +44,10 @@ The layer's quota is raised by the extent's size meanwhile. After a kill, the mo
 The first version wrote the whole copy before it switched the file. The test that kills the executor then found the mount over its limit for good: 4 MiB of the file kept a copy of 12 MiB.
 Each piece of 4 MiB is now an extent of its own.
 
+On a development cluster, three runs preallocated, truncated, punched, mapped and wrote their files, also with direct I/O, and compared them with a model. Eight purges beside them, on ext4 and XFS and three with a kill
+of the executor, each left no marker. No file differed, and `btrfs check` found nothing. Of 25 copies of an image that were taken at random moments of an erasure or just after it, each had every synced write.
+Only Linux 7.3 was tried.
+
 ### The freeze
 
 It erased preallocated blocks too, in bounded time, and passed a stress test with `btrfs check` on ext4 and XFS, in which a write waited at most 1.1 s. But a freeze outlasts its process.

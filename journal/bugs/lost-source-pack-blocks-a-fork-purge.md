@@ -10,5 +10,7 @@
 - **Cost:** One more loop over the marks in a workspace with a lost pack. The finished erasure lets executors [drop the source's cached generations](../../docs/purge.md#cost), like any purge after a loss.
 - **Still open:** The purge stays pending if a lost pack has a dead chunk or one that was written again, or if the source has a base.
   The pack's index is unreadable, so storage cannot show that it lacks the fork's content. Delete the files that `verify` lists, and purge the source.
+- **Left to try:** Record with each pack that generations referenced all of its chunks, and with each erasure that it concerns only uploads. A commit of some paths can reuse a larger upload, so that needs the leader to count a pack's
+  referenced chunks across the batches of a stage, and compaction to pass the flag on. It would not cover the packs that exist already.
 - **Test:** `TestForkPurgeFinishesIfALostSourcePackHasOnlyRetainedChunks` and `TestPurgeIsPendingIfAChunkOfABaseIsUnclaimed` in `internal/storage/gc`.
   `TestForkPurgeWaitsForALostSourcePackWithAnUnrelatedDeadChunk` there is an expected failure.

@@ -27,8 +27,8 @@ const (
 	fillerName, maxFillerCount = "filler", 512
 	// A block that fillerRoundsPerTrim rounds have not reached may have become one that a trim discards. maxFillerRounds pass a whole block group.
 	fillerRoundsPerTrim, maxFillerRounds = 8, 1024
-	// maxTrimsPerCall bounds the work of one eraseFreedBlocks. The next call continues it.
-	maxTrimsPerCall = 8
+	// These bound the work of one eraseFreedBlocks, which the next call continues. Beside busy writers it takes two to five trims.
+	maxTrimsPerCall, maxReplacementFailures = 32, 3
 )
 
 // A pendingErasure began at startTime. Its suspect blocks only become fewer, so it ends although runs keep freeing and preallocating others.
@@ -66,12 +66,15 @@ func (i *image) eraseFreedBlocks(ctx context.Context, startTime time.Time) (eras
 	return pending.startTime, nil
 }
 
-// advanceErasure returns nil once pending has no suspect block.
+// advanceErasure returns nil once pending has no suspect block. A run that is changing a file can make its replacement fail, so that gets
+// maxReplacementFailures attempts. A call that continues an erasure makes one, and so does not trim while no trim can reach a suspect block.
 func (i *image) advanceErasure(ctx context.Context, pending *pendingErasure) error {
-	for range maxTrimsPerCall {
+	for trimCount, failureCount := 0, 0; trimCount < maxTrimsPerCall; trimCount++ {
 		if pending.transactionID != 0 {
 			if err := i.replaceSuspectExtents(ctx, pending.suspects); err != nil {
-				return err
+				if failureCount++; trimCount == 0 || failureCount == maxReplacementFailures {
+					return err
+				}
 			}
 		}
 		if err := i.trimAndExamine(ctx, pending); err != nil || len(pending.suspects) == 0 {
