@@ -27,17 +27,26 @@ func (p *stalledPacks) UploadStriped(ctx context.Context, _ []chunk.Ref, _ packc
 	return nil, ctx.Err()
 }
 
-func TestMemoryLimitBoundsTheNumberOfSmallUploads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		packs, previousLimit := &stalledPacks{}, debug.SetMemoryLimit(512<<20)
-		client := NewClient(nil, packs, nil, nil)
-		debug.SetMemoryLimit(previousLimit)
-		for range 150 {
-			uploader := client.NewUploader(id.Workspace{}, nil)
-			uploader.IsCheckpoint = true
-			go func() { _ = uploader.uploadPart(t.Context(), &part{missingBytes: 1000, upload: &PackSet{}}, nil) }()
-		}
-		synctest.Wait()
-		require.EqualValues(t, 16, packs.startedCount.Load())
-	})
+type congestibleStorage struct {
+	Storage
+	isLogCongested bool
+}
+
+func (s congestibleStorage) IsLogCongested() bool { return s.isLogCongested }
+
+func TestMemoryLimitAndCongestionBoundTheNumberOfSmallUploads(t *testing.T) {
+	for isLogCongested, expectedCount := range map[bool]int{false: 16, true: maxConcurrentParts} {
+		synctest.Test(t, func(t *testing.T) {
+			packs, previousLimit := &stalledPacks{}, debug.SetMemoryLimit(512<<20)
+			client := NewClient(congestibleStorage{isLogCongested: isLogCongested}, packs, nil, nil)
+			debug.SetMemoryLimit(previousLimit)
+			for range 150 {
+				uploader := client.NewUploader(id.Workspace{}, nil)
+				uploader.IsCheckpoint = true
+				go func() { _ = uploader.uploadPart(t.Context(), &part{missingBytes: 1000, upload: &PackSet{}}, nil) }()
+			}
+			synctest.Wait()
+			require.EqualValues(t, expectedCount, packs.startedCount.Load())
+		})
+	}
 }

@@ -171,6 +171,9 @@ func (u *Uploader) uploadPart(ctx context.Context, p *part, read snapshot.ChunkR
 		refs[index] = m.getRef()
 	}
 	weight := max(p.missingBytes, u.minUploadBytes)
+	if u.storage.IsLogCongested() { // Hundreds of small uploads at once would lose so many packets that none ends, and Raft's too.
+		weight = max(weight, maxPartBytes)
+	}
 	if err := u.uploadBytes.Acquire(ctx, weight); err != nil {
 		return err
 	}
