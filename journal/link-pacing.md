@@ -68,3 +68,25 @@ The second run sent 743 MB, which is 66% of the links' rate.
 - **Calls during a pause.** They must pass, because a follower also pauses for a dead leader, and route probes are 9 kB. My first version let them pass at the current rate.
   With only responses of 60 kB, the simulated queue then reached 311 ms, against 206 ms for bulk reads. At 1 MiB/s it reaches 220 ms.
 - **Call streams** are not paced, since a reply that waits would hold up those behind it. Their one large part that is optional, a mount's difference, is left out while other transfers wait. The executor then reads it from any replica.
+
+## Content leaves a congested log
+
+[An overload paused all commits](bugs/saturated-link-pauses-commits.md). The trials had three storage nodes, each behind a router with 50 Mbit/s and a queue of 50 ms, and seven executors, all on three shared cores.
+Runs arrived for 40 s, mounted one workspace and committed a file of 200 kB. Another namespace committed a few bytes every 100 ms. Saved runs are counted after 50 s.
+
+The same bytes in files of 400 kB, which exceed the inline limit, caused no backlog and no gap above 0.2 s. So the leader now sets `is_log_congested` in its responses, and executors then keep only 4 KiB inline.
+
+| offered runs/s | build | saved runs | longest gap, s |
+| --- | --- | --- | --- |
+| 12 | before; three runs, alternating with the next row | 276, 229, 217 of 480 | 7.1, 4.3, 3.5 |
+| 12 | the signal | 480, 480, 480 | 0.6, 0.8, 0.8 |
+| 30 | before | 201 of 1,200 | 3.9 |
+| 30 | the signal | 199 | **25.8, with two elections** |
+| 30 | the signal, and four uploads at a time for each executor | 1,048, 1,070 | 0.6, 0.6 |
+| 45 | the same | 1,327 of 1,800 | 2.1 |
+| 40, of 50 kB, on 25 Mbit/s | the same | 1,458 of 1,600 | 2.4 |
+
+- **The signal** is the unsent bytes of the streams to most followers. The latency of the log was rejected on paper: it also rises with busy processors, for which packs cost more. The first version counted streams, and never fired, because each follower has an idle second one.
+- **Its duration.** The packs end the backlog at once. With a fixed 30 s, each end let a burst of inline commits in, with gaps of 1 to 7 s. It now lasts until the pacer has had no pause for 5 s.
+- **Commits that began before** have a budget of 256 KiB in the log for each namespace, in place of 2 MiB. Its gain was not measured by itself.
+- **The uploads.** Without a bound, the backlog of commits became hundreds of connections, and each node's queue dropped over 2,000 packets a second.

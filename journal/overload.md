@@ -194,5 +194,5 @@ We also offered twice the measured capacity to three storage nodes on one machin
 | links of 50 Mbit/s, 6 executors, files of 50 kB, without the budgets of inline content | 120 | 111% | 35% | 0 | gaps up to 10 s |
 | the same with files of 200 kB and both budgets | 80 | 102% | 39% | 0 | gaps up to 6.8 s |
 
-The processor-bound cell was normal within 5 s of the load's end. **The link-bound cell keeps its mean rate, but unevenly, and its backlog takes minutes to clear**: each executor downloads what every other one committed, on the links that the log needs.
+The processor-bound cell was normal within 5 s of the load's end. **The link-bound cell keeps its mean rate, but unevenly, and its backlog takes minutes to clear**: the cause was [the inline content in the log](link-pacing.md#content-leaves-a-congested-log), which has since been moved out of it.
 Nothing here was measured on separate machines.
