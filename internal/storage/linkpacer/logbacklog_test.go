@@ -36,7 +36,7 @@ func TestLogIsCongestedAfterABacklogToMostFollowers(t *testing.T) {
 		pause()
 		time.Sleep(logCongestionPeriod - 1)
 		require.True(t, pacer.IsLogCongested())
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		pause()
 		require.False(t, pacer.IsLogCongested())
 	})
