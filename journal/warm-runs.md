@@ -22,7 +22,7 @@ A tail below 128 KiB, or one for which no watch is left, is hashed as before.
 Making an overlay's superblock read-only syncs the pool, and so does destroying a writable one. That was one Btrfs transaction for each run, for which the next run's `fsync` waited.
 
 - **The unmount makes only its own mount read-only,** which syncs nothing. If the reference counts show an inherited copy, it detaches, which ends most copies, and then checks the content once more.
-  A copy that survives is frozen as before, and a write that came through a copy attaches the mount again. A rebase, and a kernel without the counts, still freeze.
+  A copy that survives is frozen as before, and a write that came through a copy attaches the mount again. A kernel without the counts still freezes. [A rebase](bugs/plain-rebase-is-slower.md) takes the same path as an unmount.
 - **Ended overlays are destroyed together, once a second.** Closed one by one, each would find a new transaction to commit.
 - **Ended layers are deleted in batches,** behind one sync of the directory of mounts.
 - **The pool is mounted with `ssd`.** Without it, concurrent calls of `fsync` in one subvolume sleep for a timer tick, and a loop device over a virtual disk counts as rotational.
@@ -90,7 +90,7 @@ The overloads ran at 537b0b3, beside other measurements on other cores and the s
 
 `Shapes` ran with new sizes and seeds in the same way: 20 files, 6,000 files 300 levels deep, 30,000 in one directory, and a file of 700 MB. My timeout ended it during the last, so new files and generations were not compared.
 
-- **A plain rebase took 180 to 350 ms on every shape, against 23 to 93 ms in the release.** The cause is unknown. On Linux 7.3, on a loaded machine, it mostly took 47 to 84 ms, and the one slow rebase that was traced there waited for syncs.
+- **A plain rebase took 180 to 350 ms on every shape, against 23 to 93 ms in the release.** [It has since been fixed](bugs/plain-rebase-is-slower.md). On Linux 7.3, on a loaded machine, it mostly took 47 to 84 ms, and the one slow rebase that was traced there waited for syncs.
 - Through the command line, the warm mount of the 30,000 files took 104, 304 and 370 ms against 20 to 24. The Go client's took 6 to 12, and this was not traced either.
 - The rename of the deep tree fell from 2.7 to 3.3 s to 0.8 to 1.0 s, with one run of 2.0.
 - **The rename of many files is hardly faster.** 80,000 took 4.2, 3.9 and 3.8 s against 8.8, 4.1 and 4.3, and 800,000 took 43 s in one run of each. The host withheld processor time in the first pair, which has those two runs.

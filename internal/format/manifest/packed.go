@@ -22,7 +22,7 @@ const (
 // An entry's fields are varints: the length of the prefix that its path shares with the previous one, the length of the rest,
 // the length of its target, its kind, mode and size, and its time minus the previous one. The rest of the path and the target follow.
 type Packer struct {
-	// SkipsCompression makes the result about a third larger, and takes half the time.
+	// SkipsCompression makes the result about a fifth larger, and takes half the time.
 	SkipsCompression bool
 
 	fields, hashes, encoded []byte

@@ -10,7 +10,7 @@ import (
 //
 // An inode's number is its position in the metabox, so the inodes are as far apart there as in any image. But the metabox has a map of its
 // blocks, so several of its pages can be one block of the image file. Their inodes are then shifted by different amounts within their
-// slots, and each page has unused copies of the others' inodes. That writes a quarter of the pages. See journal/cold-mount-cycles.md.
+// slots, and each page has unused copies of the others' inodes. That writes about a quarter of the pages. See journal/cold-mount-cycles.md.
 const (
 	featureMetabox = 0x100
 	// metaboxNidFlag marks the nid of an inode in the metabox. stat shows it as metaboxNumberFlag.
