@@ -61,7 +61,7 @@ it once the reads that were waiting have ended. `TestKilledReaderBlocksNeitherUn
   Each node scans its part once for all executors that ask for that generation, and keeps 64 MB of parts. `snapws_storage_manifest_part_scans_total` counts the scans.
   Another node is asked for a part that has not begun to arrive after 60 ms.
 - The kernel reads the device server through loop devices, if the machine has those. Each switches to its segment's own file when that is complete, and then bypasses the server.
-  A scan reads up to 2 MiB ahead, across files, so a read can also wait for the content of its neighbours.
+  Without [redirects](chunk-redirects.md), a scan reads up to 2 MiB ahead, across files, so a read can also wait for the content of its neighbours.
   A new mount therefore first fetches those neighbours that no mount on its executor has in its generation, since storage may collect them.
 
 ## Small differences are fetched at once

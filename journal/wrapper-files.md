@@ -1,5 +1,7 @@
 # A regular file over each loop device
 
+Since [chunk redirects](chunk-redirects.md), only misses read a wrapper, without readahead, unless the kernel fails their probe.
+
 ## The problem
 
 A default mount must [leave the device server after its download](device-standby.md), and only a loop device can change its file.
