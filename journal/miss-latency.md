@@ -27,6 +27,10 @@ so both goroutines waited until the runtime's monitor took that away. The execut
 | The request loop sends the miss, the writer sends the fill, and nothing repeats it. | The median file takes 4.1 ms instead of 4.8, in five pairs. |
 | The same with `GOMAXPROCS=4` for the device server and the executor | 4.2 ms. Not kept. |
 | A readahead of one page for the wrappers of a [redirected](chunk-redirects.md) layer | With 2 MiB, the kernel read past each file of over 64 KiB, and two or three such files made a light run a scan: five light runs fetched 5 to 103 MB, and took up to 0.81 s. With one page they fetch 3 to 8 MB and take 0.42 to 0.53 s. Full reads are unchanged. |
+| A streak of misses after a large chunk needs five to start read-ahead, not three. | Even with one page, the kernel follows a file of over 64 KiB with up to two more misses. With one chance neighbor, that made one light run in 24 a scan, of 57 MB. Now none of those 24 fetches over 11 MB, and a full read takes 1.45 to 1.65 s against 1.46 to 1.61. |
+| Five for every streak | It ended that scan too, but a full read took 1.39 to 1.51 s against 1.38 to 1.46. Not kept. |
+| Background work resumes 50 ms after a miss, not 15 | 0.50 to 0.52 s against 0.50 to 0.53. Not kept. |
+| A scheduler slice of 0.2 ms for both processes | No change, alone or beside a full read. Not kept. |
 
 ## Beside a full read
 
@@ -47,10 +51,24 @@ The runtime then polls the network only every 10 ms, and queues each goroutine o
 The permanent spare processor slows a full read by about a tenth on one core. Batches then finish one by one, so the readers catch up and miss five times as often. Full reads set the p99, which is why the limit is temporary.
 Beside a full read of the same workspace, the light run went from 1.7 to 1.8 s to 1.4 to 1.7.
 
+## On an idle machine
+
+The same benchmark with two cores and Linux 6.18, which has neither wrappers nor redirects. 13424aa9 against 9c501874, which also has the regions of scans. Medians and ranges of nine runs each, alternating in threes:
+
+| | before | after |
+| --- | --- | --- |
+| the median file of a light run, ms | 4.72 (3.93 to 5.15) | 4.10 (3.70 to 4.36) |
+| its reads, s | 0.53 (0.41 to 0.57) | 0.46 (0.39 to 0.50) |
+| the same beside a full read, s | 1.55 (1.41 to 1.75) | 1.16 (1.01 to 1.23) |
+| that full read, s | 1.31 (1.21 to 1.90) | 1.48 (1.29 to 1.57) |
+| a full read alone, s | 1.30 (1.19 to 1.38) | 1.33 (1.25 to 1.48) |
+
+So a miss takes about two round trips of 2 ms, and not clearly less. The proxies add 0.3 ms of their own, and about half of the rest is storage's read of a whole frame.
+
 ## Not built
 
 | option | why not |
 | --- | --- |
 | Replies that splice the segment's pages, without a copy | With redirects only misses reach the server. On loop devices that copy is 89 ms of a full read's 3.6 processor seconds, and `splice(2)` has no `RWF_NOWAIT`, so each reply would need a `cachestat` first. |
 | A first miss fetches its whole file | Under 1% of the benchmark's files have a second chunk, and read-ahead starts at the third. |
-| Storage decodes a frame only up to the chunk | The disk read, not the decoding, is most of its time. Smaller frames would shorten both, and compress worse. |
+| Storage decodes a frame only up to the chunk | It would still read the whole frame from its disk. Smaller frames would shorten both, and compress worse. |

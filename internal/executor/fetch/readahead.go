@@ -16,6 +16,8 @@ const (
 	// Misses at most maxStreakGap positions apart form a streak. One of minStreakLength starts read-ahead.
 	maxStreakGap    = 3
 	minStreakLength = 3
+	// The kernel reads past the end of a chunk of minOverrunBytes, with up to overrunMissCount misses within maxOverrunLength positions.
+	minOverrunBytes, overrunMissCount, maxOverrunLength = 32 << 10, 2, 32
 	// A window of read-ahead has minWindow batches, and twice as many each time that a reader passes its end.
 	// Within a file it also moves with the reader, and grows by minWindow for each miss in it.
 	minWindow, maxWindow = 2, 32
@@ -77,7 +79,7 @@ func (d *download) recordMiss(positions []int32) (isSequential bool) {
 	case d.batches[index].window > 0:
 	case index > 0 && d.batches[index-1].window > 0 && isAfterClaims:
 		d.readAhead(first, min(2*d.batches[index-1].window, maxWindow))
-	case length >= minStreakLength+bits.Len(uint(d.waiterCount.Load()/4)) || length >= minStreakLength && d.isWithinFile(first):
+	case length >= minStreakLength+max(bits.Len(uint(d.waiterCount.Load()/4)), d.countOverrunMisses(first)), length >= minStreakLength && d.isWithinFile(first):
 		d.readAhead(first, minWindow)
 	case d.missesOften() && !d.hasEnteredRegion(index): // A reader in random order.
 		d.prioritizeAround(index)
@@ -87,6 +89,16 @@ func (d *download) recordMiss(positions []int32) (isSequential bool) {
 	d.sequentialTime, d.isSorted = time.Now(), false
 	d.wake()
 	return true
+}
+
+// countOverrunMisses returns how many misses of a streak that ends at position may be the kernel's, and no reader's.
+func (d *download) countOverrunMisses(position int32) int {
+	for other := max(position-maxOverrunLength, 0); other < position; other++ {
+		if d.refs[other].Size >= minOverrunBytes && d.streakLengths[other] > 0 {
+			return overrunMissCount
+		}
+	}
+	return 0
 }
 
 // hasClaimedPair reports whether the chunks at position and after it were requested.

@@ -103,6 +103,17 @@ func TestOnlySequentialMissesStartAScan(t *testing.T) {
 	require.Less(t, d.batches[index+1].priority, d.batches[index-1].priority)
 }
 
+func TestKernelReadaheadPastALargeFileStartsNoReadAhead(t *testing.T) {
+	d := newIdleDownload(2000, 25_000)
+	for start := int32(100); start < 2000; start += 100 {
+		d.refs[start].Size = chunk.MaxSize
+		for _, positions := range [][]int32{{start}, {start + 1}, {start + 2, start + 3}, {start + 4}} {
+			require.False(t, d.recordMiss(positions), "miss of %v", positions)
+		}
+	}
+	require.True(t, d.recordMiss([]int32{1905}), "a reader follows the files")
+}
+
 // In real time, a write to the cache that outlasts batchWaitTimeout causes a second request.
 func TestScanFetchesEachChunkOnceInFewRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
