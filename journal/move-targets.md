@@ -44,6 +44,16 @@ Not covered: a copy that is edited or re-encoded without a rename. It cannot be 
 
 The standard library and the existing dependencies have no decoder for xz, and an encrypted file has none at all. The budget bounds the cost of a large excluded download.
 
+`snapws commit` of one deletion after another commit, on an overlay with one storage node and three shared cores, in ms. Each range has six or more commits from at least two alternating runs.
+
+| beside | before | with archives |
+| --- | --- | --- |
+| 10,000 outputs | 178-238 | 199-555 |
+| 10,000 outputs that end in `.gz` | 240-337 | 281-407 |
+| 10,000 excluded files | 42-59 | 35-48 |
+| 10,000 excluded files that end in `.gz` | 39-46 | 111-129 |
+| an excluded `.tgz` of 31 MB, which uses up the budget | 20-24 | 83-92 |
+
 ## Cost
 
 `snapws commit` on overlay mounts, in ms: the median and range of nine commits, from three alternating runs. The machine was shared, at a load of 85 to 425, so ratios below two are within its noise.

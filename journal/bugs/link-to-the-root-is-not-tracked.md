@@ -8,7 +8,7 @@
 - **Rejected:** The empty suffix covers the first case, but any virtual environment's link to `python3` would then make every path tracked.
 - **Fix:** A link that names a known path of the root, or a directory above one, leads to the root. Those are the mount's path, that of `run`, `/proc/self/cwd`, and each bind mount that an event shows:
   its descriptor has the file's path in the run's namespace, and the record knows its path in the mount. If a bind mount is detached before its first event is read, about 5 ms, every link that leaves the tree may lead to the root.
-- **Cost:** One `readlink` for each batch of events and bind mount.
+- **Cost:** One `readlink` for each batch of events and bind mount. Reading 10,000 tracked files took 208 to 280 ms with its `check`, and 215 to 276 before.
 - **Still open:**
   - Without exact tracking there are no events, so the path of a container or of `run --at` is unknown, unless it is `/workspace`, the end of the default.
   - A link outside the mount is in the run's namespace, and may be gone before the commit.
