@@ -81,3 +81,7 @@ So **on such a machine a cold read gained nothing**, and a cached one [a third](
 
 `TestWrittenChunksBypassTheirVirtualFiles` and `TestReadsAreExactWhileChunksAreRedirected` check the mechanism against the kernel, and the default mounts of `test/ondemand` use it under kills of each process.
 Four cold scans of two generations that shared their segments returned every byte while another process evicted the pages of all images, metaboxes and segments in a loop. In two of them the executor was killed.
+
+Debian's Linux 6.1, under emulation, has neither redirects nor a standby, so only `--lazy` is on demand there. The tests that kill the executor, the device server and readers passed on it.
+A longer script of faults under reading runs did not finish there: it timed out several times, once because a killed executor took over 20 s to exit, on a loaded host and for an unknown cause.
+Of its five rounds that ran, four passed, and one truncated the cache under a complete mount, which [read zeros](bugs/running-mount-reads-a-damaged-cache.md).

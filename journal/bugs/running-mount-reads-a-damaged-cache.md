@@ -3,6 +3,7 @@
 - **Status:** open. Once the damage is known, the mount commits no change (`TestKnownDamageRefusesChangesWithoutNewContent`).
 - **Found by:** the developers (models), in a review of their own work.
 - **Trigger:** Overwrite a segment under a complete overlay mount, and read the file (P2). `mounts` reports that and `commit` refuses, unless the damage changed no timestamp, or was repaired with its modification time.
+  On Linux 6.1 a truncated segment reads as zeros too, also in release 6d97976. Linux 7.3 gives `EIO` there, with and without loop devices.
 - **Cause:** The kernel reads segments directly, and verifies nothing.
 - **Why no fix:** A complete mount's reads need no process (M3), so only the kernel could verify them. fs-verity and dm-verity cannot cover a segment that still grows, and [the test kernel has neither](../cache-verity.md).
   That leaves preventing the write. The cache is closed to all but the executor's user, which for an overlay is root, and no mode binds root.
