@@ -21,17 +21,28 @@ func TestStalledServerReceivesOneDial(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	client := NewClient(issueIdentity(t, createAuthority(t), "e", identity.Executor), identity.Storage)
-	sendRequest := func(timeout time.Duration) {
-		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		defer cancel()
+	requireFailure := func(ctx context.Context) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+listener.Addr().String(), nil)
 		require.NoError(t, err)
 		_, err = client.Do(request) //nolint:bodyclose // The request fails.
 		require.Error(t, err)
 	}
-	sendRequest(slowDialAge)
-	stalled, err := listener.Accept()
-	require.NoError(t, err)
+	sendRequest := func(timeout time.Duration) {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		requireFailure(ctx)
+	}
+	// The first request is abandoned once its dial has arrived.
+	firstContext, abandonFirst := context.WithCancel(t.Context())
+	accepted := make(chan net.Conn, 1)
+	go func() {
+		defer abandonFirst()
+		connection, _ := listener.Accept() // It is nil after an error.
+		accepted <- connection
+	}()
+	requireFailure(firstContext)
+	require.Len(t, accepted, 1)
+	stalled := <-accepted
 	defer stalled.Close()
 	time.Sleep(slowDialAge)
 

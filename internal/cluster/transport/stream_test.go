@@ -35,6 +35,8 @@ type streamFixture struct {
 	blocked                       chan context.Context
 	lastConnection                atomic.Pointer[net.TCPConn]
 	connectionCount, upgradeCount atomic.Int64
+	// discardedCount connections were not pooled because net/http waited in vain for maxWriterWait.
+	discardedCount atomic.Int64
 }
 
 type observedListener struct {
@@ -85,13 +87,23 @@ func newStreamFixture(t testing.TB, hasStreams bool) *streamFixture {
 	return f
 }
 
+// maxWriterWait is how long net/http waits for the writing goroutine of a connection after the response, before it closes that connection.
+const maxWriterWait = 50 * time.Millisecond
+
 // call returns "http" and the status for a call that was not streamed.
 func (f *streamFixture) call(ctx context.Context, procedure, value string) (string, error) {
 	response, err := CallOverStream(ctx, f.client, procedure, wrapperspb.String(value), func(ctx context.Context, _ *text) (*text, error) {
+		var responseTime time.Time
+		var isPooled bool
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+			GotFirstResponseByte: func() { responseTime = time.Now() }, PutIdleConn: func(error) { isPooled = true },
+		})
 		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(f.client.url, StreamPath)+"/test", nil)
 		response, err := f.client.httpClient.Do(request)
 		if err != nil {
 			return nil, err
+		} else if response.ContentLength == 0 && !isPooled && time.Since(responseTime) >= maxWriterWait {
+			f.discardedCount.Add(1)
 		}
 		return wrapperspb.String(fmt.Sprint("http ", response.StatusCode)), response.Body.Close()
 	})
@@ -145,7 +157,7 @@ func TestConcurrentCallsShareTheFirstConnection(t *testing.T) {
 	_, err := f.call(t.Context(), "/test", "fail")
 	rejection, _ := apierror.FromConnect(err)
 	require.Equal(t, []any{apierror.NotLeader, uint64(7)}, []any{rejection.Code, rejection.LeaderID})
-	require.EqualValues(t, 1, f.connectionCount.Load())
+	require.Equal(t, 1+f.discardedCount.Load(), f.connectionCount.Load())
 }
 
 func TestLargeAndUnknownCallsUseHTTP(t *testing.T) {
