@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -217,14 +218,24 @@ func TestCallsReuseAConnectionAndOutliveIt(t *testing.T) {
 	require.NotSame(t, addresses[0], addresses[2])
 }
 
+// poolConnection returns once client has an idle connection. net/http discards one whose writing goroutine is 50 ms late.
+func poolConnection(t *testing.T, client *Client) {
+	var isPooled atomic.Bool
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for !isPooled.Load() {
+		_, err := client.ListMounts(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{PutIdleConn: func(err error) { isPooled.Store(err == nil) }}))
+		require.NoError(t, err)
+	}
+}
+
 func TestCallReplacesAConnectionThatEndsBeforeItsFirstWrite(t *testing.T) {
 	executor := &fakeExecutor{onList: func(context.Context) error { return nil }}
 	client, server := startExecutor(t, executor)
-	_, err := client.ListMounts(t.Context())
-	require.NoError(t, err)
+	poolConnection(t, client)
 
 	restartCount := 0
-	_, err = client.ListMounts(httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+	_, err := client.ListMounts(httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		if info.Reused {
 			restartCount++
 			require.NoError(t, server.Close())
