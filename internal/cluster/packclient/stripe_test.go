@@ -22,8 +22,7 @@ func uploadStriped(t *testing.T, cluster *packtest.Cluster, content packtest.Con
 
 func TestStripedUploadUsesEveryNode(t *testing.T) {
 	cluster := packtest.Start(t, 5, packstore.Config{})
-	require.Len(t, uploadStriped(t, cluster, packtest.GenerateContent(1, 500<<10)), 1)
-
+	// This upload precedes every read, because a node that loses a hedged read is a suspect and gets no stripe.
 	records := uploadStriped(t, cluster, packtest.GenerateContent(2, 10<<20))
 	require.Len(t, records, 5)
 	replicaCounts := map[uint64]int{}
@@ -33,6 +32,8 @@ func TestStripedUploadUsesEveryNode(t *testing.T) {
 		}
 	}
 	require.Len(t, replicaCounts, 5) // Each has three, unless a hedge moved one.
+
+	require.Len(t, uploadStriped(t, cluster, packtest.GenerateContent(1, 500<<10)), 1)
 }
 
 func TestStripedUploadSurvivesTwoFailedNodes(t *testing.T) {

@@ -53,6 +53,9 @@ func newStoredMounts(t *testing.T) (filesystem *vfs.MemFS, rows map[string]strin
 		group.Wait()
 		require.NoError(t, store.Delete(id.Mount{round / 2, 1}))
 		require.NoError(t, store.Apply(id.Mount{0, 0}, Update{State: &pb.CommitState{LastGeneration: uint64(round)}}, Synced))
+		store.closing.Lock() // A late sync of the timer would raise the sequence number after the read.
+		store.closed = true
+		store.closing.Unlock()
 		rows = readRows(t, store)
 		require.NoError(t, store.Close())
 	}
