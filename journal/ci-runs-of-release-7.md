@@ -11,8 +11,9 @@ A test that failed once is a bug, so each failure has its cause here. The runs h
 | ac06d57 | `TestReadsSurviveKillsOfAnyOneProcess` | [A killed thread took a request](bugs/open-fails-after-a-kill-of-the-device-server.md), which the kernel then failed. | FUSE messages pass through pipes. |
 | cc0ea3f | `TestRemovedStorageNodeIsRevoked` | [A relay refused the node that had removed itself.](bugs/node-that-removes-itself-is-refused.md) | Every route answers it. |
 | d008a43 | `TestLostWritesAreDetectedAfterAReboot` | A script outside CI sent `SIGTERM` to a stored process ID, which a storage node had been given since. The run took 1,633 s. | None in the repository. |
+| 5a9b030 | `TestSignalEndsALazyRunWhileItsExecutorIsPaused`, in both tagged stages | [A killed executor waited for a readahead](bugs/killed-executor-waits-for-its-readahead.md), in the clean-up. The run took 1,215 s. | The clean-up kills the device server first. The bug is open, and a `Kill` or `Wipe` within a test can still meet it. |
 
-The last three were intermittent.
+The last four were intermittent.
 
 ## Finding intermittent failures before CI does
 
@@ -36,9 +37,9 @@ What worked, and what did not:
 
 - A pause every 4 s found nothing, because most cluster tests last under a second. Pauses 0.1 s apart repeated the failure of cc0ea3f in 1 of 24 runs. Each test had only about two to ten amplified runs, so a race as rare as that one can remain.
 - Pauses of a whole unit test process found nothing: they keep the order of its goroutines.
-- Delays in one process for a whole package found one test. A new process for each test found five more in 15,505 runs of 421 tests, because the shared code is then rare again.
+- Delays in one process for a whole package found one test. A new process for each test found five more in 15,505 runs of 421 tests, because the shared code is then rare again. After the fixes, 11,209 runs of 413 tests, partly others, found none.
 - A delay inside the start of the first garbage collection deadlocked the process, which looked like a hung node. That was a bug of the tool.
-- The suites with random faults, the simulator, the tests of `internal/storage/state` and the TypeScript tests were not amplified, nor was the build without the tag.
+- The suites with random faults, the simulator, the tests of `internal/storage/state` and the TypeScript tests were not amplified. Of the build without the tag, four packages had one run with delays.
 
 ## Load
 
