@@ -239,3 +239,55 @@ The load is 111 runs a second of 140 s on 15,000 workspaces of 100 kB, for 30 mi
 | resident set of a storage node in the last ten minutes, mean; largest | 835 MB; 993 MB, rising by 1.6 MB a minute |
 | the same of an executor | 41 MB; 57 MB, rising by 0.08 MB a minute |
 | highest rate with runs of 5 s (`-rate 55.5 -run Soak/ramp`) | 277 a second, with a p99 of 106 ms. At 333 the machine's processors are saturated. |
+
+## The main number of release 6d97976
+
+The main number is the p99 overhead per run of [the benchmark](../docs/testing.md#the-benchmark): mount + first read + commit. It is **5.2 to 6.9 s, which is no gain over release 53cc2b5**.
+Light runs, which read at most 100 files, have a p99 2.6 to 4.0 times lower than before. Runs that read every file are 1.7 to 2.4 times slower, and set the p99: **mount those with `--complete`**.
+The p99 is 1.1 to 1.7 times lower than the first version's, 3.1 to 4.2 times lower than with a tar file for each run, and 4.2 to 7.7 times lower than Git's.
+
+| overhead in s, seeds 1 to 3 | p50 | p90 | **p99** | p99 of light runs | p50 of full reads |
+| --- | --- | --- | --- | --- | --- |
+| **snapws** | 0.27, 0.11, 0.15 | 1.2, 0.80, 0.87 | **5.2, 6.9, 5.7** | 1.7, 1.6, 1.3 | 2.3, 1.8, 2.0 |
+| release 53cc2b5 | 0.36, 0.16, 0.20 | 1.8, 3.2, 2.1 | 6.8, 6.5, 4.1 | 6.8, 6.6, 3.3 | 1.4, 0.72, 1.2 |
+| the first version, 61ba008 | 0.63, 0.14, 0.35 | 3.3, 4.0, 3.5 | 8.6, 9.1, 6.4 | 8.6, 9.7, 6.4 | 1.6, 0.92, 1.3 |
+| a tar.zst for each run | 5.3, 3.8, 3.7 | 13, 12, 8.5 | 22, 26, 18 | 21, 28, 18 | 5.5, 3.2, 3.7 |
+| Git 2.39 | 6.0, 4.0, 4.2 | 16, 19, 15 | 40, 40, 24 | 40, 46, 24 | 4.3, 3.5, 5.4 |
+| fetch floor | 0.01, 0.01, 0.01 | 0.24, 0.26, 0.24 | 1.2, 1.4, 1.2 | 0.34, 0.46, 0.43 | 0.01, 0.01, 0.36 |
+| **snapws**, agent profile | 0.36, 0.20, 0.23 | 2.8, 2.4, 2.3 | **4.9, 4.1, 4.8** | 2.6, 3.0, 1.3 | 0.56, 0.30, 0.32 |
+| 53cc2b5, agent profile | 0.39, 0.14, 0.20 | 2.1, 2.0, 1.9 | 3.8, 3.9, 4.1 | 3.8, 3.4, 3.4 | 0.42, 0.15, 0.20 |
+
+| target | result |
+| --- | --- |
+| a p99 3 times lower than before | **Missed.** On the agent profile it is 4 to 28% higher. |
+| a p99 within 1.5 times the floor's | **Missed:** 4.2 to 4.9 times. |
+| light runs' p99 6 times lower than before | **Missed.** |
+
+Commit 537b0b3. Each seed had its own five storage nodes in three zones and 12 executors: separate machines of 4 cores with Linux 7.3, 3 ms apart, whose network runs through tunnels on the same cores.
+Each system replayed the seed's trace once, after a new import, with empty caches. snapws had 10 GB caches and erasure-coded packs, and the current client drove all three builds. The replay program is not in the repository.
+The traffic is `snapws bench` with `--workspaces 36 --mean-size 500MB --rate 2 --placement random --warmup 30s --duration 150s`. That measures about 300 runs, 38 to 47% of them cold, so the p99 is the third or fourth slowest.
+
+- Git has a mirror of each workspace on each executor, and a worktree, commit and push for each run, without replicas or TLS.
+- A tar run downloads an archive from five servers, and uploads a new one if it wrote. It has no cache, replicas, TLS or conflict check, and its results were not checked. Without the uploads, its p99 is 15, 14 and 10 s.
+- The floor only downloads, verifies and writes the bytes that the runs read. It has no reader and no commit.
+- The agent profile ran on a fourth set of machines, with `--workspaces 24 --warmup 20s --duration 100s`, on C++, Python and Go sources with installed packages. Its full reads are ripgrep's searches.
+
+## 800 executors, before release 6d97976
+
+Commit 8d1c7c8, one trial for each row, without a comparison with the release. 800 executors of one core ran on 400 machines, beside nine 8-core storage nodes, 2 ms apart.
+The 15,000 workspaces of 50 MB to 3 GB were forks of 100 trees, so they held 48 GB of distinct data instead of 7.5 TB. A driver outside the repository played the benchmark's traffic.
+The *limit* is the least time that this hardware could need. [The journal](where-the-time-goes.md) derives it, and shows where the time goes.
+
+| round trip with the unmount, p50 / p99 in s | snapws | limit |
+| --- | --- | --- |
+| 40,000 runs an hour, each placed on an executor that has its tree | 0.065 / 3.6 | 0.008 / 0.13 |
+| the same with random placement, 92% cold | 0.91 / 16.2 | 0.12 / 1.5 |
+| 111 runs a second, placed by cache | 0.086 / 5.1 | |
+| 333 light runs a second likewise, and the leader killed | 0.082 / 0.91 | |
+| 800 cold runs at once on one workspace of 2 GB | 10.5 / 116 | 0.14 / 3.0 |
+
+The aim of twice the limit is **missed**. Runs that read a whole workspace on one core set the p99. This cluster saturated at 510 to 700 light runs a second when they were placed by cache,
+and at 22 to 44 runs a second with random placement, so **place runs with `locate`**.
+
+Hundreds of cold runs at once saturate the storage nodes' network. 800 of them, on random workspaces, stopped commits for 133 s at that commit. With the change of 17c0d9f, the last run of four such bursts ended after 31 to 43 s, with up to three elections.
+Read hints from random reads doubled the median cold mount, which `executor --no-read-hints` avoids.

@@ -3,7 +3,7 @@
 ## The problem
 
 The tracker told every cold download to fetch at once each chunk that had been reported twice, up to 2,048. Random reads repeat by chance, and two reads of one chunk by one run counted too.
-At full size that [doubled the median cold mount](where-the-time-goes.md#what-stands-in-the-way-of-twice-the-limit), and made bursts worse as the list filled.
+At full size that [doubled the median cold mount](where-the-time-goes.md#what-stood-in-the-way-at-8d1c7c8), and made bursts worse as the list filled.
 
 A chunk that is fetched ahead is never missed, so nothing reports whether it is still read. Any rule needs a way to learn that again.
 

@@ -1,9 +1,80 @@
 # Where the time goes at full size
 
-No earlier trial had 800 executors on separate machines together with workspaces of real size, and one machine saturates at 333 small runs a second.
-The questions were how long a run's round trip (mount, read, commit, unmount) takes at that size, how far that is from the hardware's limit, and what fails first beyond it.
+One machine cannot limit the kernel's threads to an executor's cores, and has no network. So three questions needed separate machines:
+
+1. On five storage nodes and 12 executors: which work sets the p99, before the changes to the read path, and after them?
+2. On the same: is the p99 half that of 6d97976 and of 53cc2b5, on the seeds 601, 602 and 603? [On the agent profile it is, and on the reference profile only for one seed](../docs/performance.md#the-main-number).
+3. With 800 executors: where does the time go now, and do 800 cold runs at once cause an election, or stop commits for over 2 s?
 
 ## The table
+
+Commit 5a9b0304, with [`test/trial`](../docs/testing.md#trials) and seed 601. The 800 executors had one core each, on 400 machines with Linux 7.3, beside nine 8-core storage nodes. The 15,000 workspaces were forks of 60 trees,
+so they held **31 GB of distinct data instead of 7.5 TB**. Settings were the defaults, but for caches of 9 GB. Each column is one trial, and times are in seconds.
+
+| | 40,000 runs an hour, random placement | 800 cold runs at once, random workspaces | 800 cold runs at once, one workspace of 2 GB |
+| --- | --- | --- | --- |
+| measured runs; cold ones | 1,128; 95% | 800; 100% | 800; 100% |
+| **round trip, p50 / p99** | **0.83 / 14.6** | **10.1 / 44.5** | **17.9 / 121** |
+| [the limit](#the-limit), p50 / p99 | 0.12 / 1.2 | 0.13 / 1.5 | 0.14 / 3.0 |
+| times the limit | 7 / 12 | 80 / 30 | 132 / 41 |
+| *Finished, at 50% / 90% / last* | | | |
+| mount | 0.26 / 0.62 / 2.2 | 5.9 / 6.9 / 8.8 | 7.3 / 9.6 / 10.8 |
+| read | 0.74 / 1.9 / 38.9 | 9.7 / 12.1 / 54.9 | 17.2 / 20.2 / 145 |
+| commit | 0.82 / 2.1 / 38.9 | 10.1 / 12.4 / 54.9 | 17.9 / 22.3 / 145 |
+| unmount | 0.83 / 2.2 / 39.8 | 10.1 / 12.5 / 56.0 | 17.9 / 22.4 / 146 |
+| the long tail, from 90% to the last | 37.6 | 43.5 | 123 |
+| *Single requests in ms, p50 / p99* | | | |
+| mount | 256 / 1,237 | 5,904 / 8,316 | 7,329 / 10,617 |
+| a run's reads | 441 / 13,985 | 3,674 / 37,799 | 9,070 / 111,484 |
+| commit | 37 / 1,183 | 72 / 2,328 | 79 / 10,808 |
+| unmount | 7 / 230 | 7 / 231 | 7 / 528 |
+| *The executor's core during the fastest 90% of the runs; during the slowest 1%* | | | |
+| computing in snapws and the kernel | 48%; 56% | 13%; 38% | 15%; 38% |
+| computing in the run's reader | 5%; 29% | 1%; 14% | 0%; 11% |
+| sending and receiving, in the tunnel | 5%; 6% | 2%; 6% | 4%; 6% |
+| waiting with a read or write pending | 24%; 0% | 27%; 24% | 30%; 25% |
+| (the disk was busy, beside any of these) | 5%; 5% | 1%; 2% | 1%; 2% |
+| waiting for a response | 7%; 0% | 50%; 10% | 37%; 5% |
+| waiting for the host to run the core | 11%; 9% | 8%; 8% | 13%; 15% |
+| the fastest 90%'s longest phases, in mean ms | manifest 89, layers 159, pin 19, verdict 15 | manifest 3,325, layers 1,634, pin 448, verdict 60 | manifest 6,882, layers 550, pin 243, verdict 77 |
+| **why the slowest 1% were last** | **More work:** 12 of 12 read a whole cold workspace. The ten slowest had 1.7 GB at the median, and machines with 102% of the median speed. | **More work:** 8 of 8 read a whole cold workspace. The ten slowest had 1.7 GB at the median, and machines with 107% of the median speed. | **More work:** 8 of 8 read a whole cold workspace. The ten slowest had 2.0 GB at the median, and machines with 103% of the median speed. |
+| GB that cold runs lacked; that were fetched | 623; 498 | 427; 294 | 1,601; 676 |
+| unsaved runs | 0 | 0 | 0 |
+| elections; the longest interval without a commit of the probe | 0; 0.90 | 0; 1.4 | 0; 1.1 |
+
+**At full size the p99 shows no clear gain.** [The earlier trial](#the-earlier-table-at-8d1c7c8) had 0.91 / 16.2 s at the nominal rate, on other machines and another trace. The bursts now cause no election, but the one on a single workspace took 10.5 / 116 s then, so its median is worse. Its executors logged over 10,000 stalled peers, and a full read took 54 s for each GB.
+
+- Both bursts began with empty caches. The first column followed the second, so each executor had one tree. It had 10 s of warm-up, 100 s of arrivals and runs of 5 s. The earlier trial's random burst was only 82% cold.
+- `gc` had not finished its erasure coding after 100 s, and was interrupted. So an unknown share of the packs was still replicated, and coding may have gone on during the trials.
+- The limit uses the rates of the earlier machines. The least round trip was again 2 ms.
+- The probe is one more executor, with 30 light runs a second on five workspaces of 200 kB. **In the random burst, 6 of its 2,503 runs were unsaved,** each after 50 conflicts: its median mount took 0.47 s, so its runs overlapped on those few files, and their reruns piled up. It ran for the first 70 s of each burst, which covers all but the full reads.
+- The model checked the reads, verdicts and generations of every run, and found no wrong answer. It compared the heads of only the 50 busiest workspaces of the first column, and 48 of the second's.
+- In the third column, one executor logged that its disk had completed no write for 5 s. Its run was saved.
+- Placement by cache, and loads beyond the nominal one, were not repeated.
+
+## Twelve executors
+
+Seed 1, the reference profile, and four cores for each executor. The last row had other machines, whose hosts withheld a fifth as much time, so part of its gain was luck: the final trial gave 1.4 to 2.3 times, and not 3.
+
+| build | p99 in s | a full read, cold / warm, in s for each GB | the executors' core-seconds | share of the profile |
+| --- | --- | --- | --- | --- |
+| 53cc2b5 | 6.9 | 5.0 / 1.6 | 677 | |
+| cc0ea3f | 8.0 | 5.7 / 3.2 | 1,116 | writing segments 13%, the page reserve 9%, frames for peers 11%, the device server 7%, the tunnel 11% |
+| b38609e9 | 2.5 | 3.8 / 1.6 | 1,002 | writing segments 23%, frames for peers 5%, the device server 5%, the tunnel 13% |
+
+In the final comparison the fetch floor started up to 7 s late, so some of its processes found no server. Only seed 602 has all of its runs.
+
+## What stands in the way of twice the limit
+
+| obstacle | the measurement | what it would take |
+| --- | --- | --- |
+| A cold full read is bound by cycles, above all those of new pages. | On one core it takes 14 s for each GB against 1.5, with no idle time: 56% in snapws and the kernel, and 29% in the reader. On four cores it takes 4.0 s. There, a quarter of all samples is the first use of a page. | Reusing pages, or one copy of the content in place of two. [chunk-redirects.md](chunk-redirects.md) and [page-cache.md](page-cache.md) have the attempts. |
+| Cold light runs download what they never read. | At the nominal rate the executors fetched 498 GB, and a cold run cost 11 core-seconds. With 12 executors a cold light run costs as much as in 6d97976. Probably the larger transfers from peers take back what compressing them had cost. | No background download, or placement by cache. |
+| A miss takes several round trips' time. | 12 ms on average at b38609e9, against 2, while the cores of light runs idled for 56% of the time. The cause is unknown. | A timeline of one miss through the tunnels and the storage node. |
+| A cold mount's work grows with the number of files. | 180 ms for the layers, 102 for the manifest and 32 for the plan, on one core. | Layers that are built on demand. |
+| In a burst, mounts wait for their manifests. | 3.3 s of a median mount of 5.9 s, with the executors' cores idle. Another 1.6 s is in the layers' phase, for an unknown cause. | Manifests from peers. |
+
+## The earlier table, at 8d1c7c8
 
 **The size that was available.** More than 500 machines were refused, so the 800 executors ran on 400 two-core virtual machines, each bound to one core, beside nine 8-core storage nodes.
 The rate, the three zones, the 15,000 workspaces and their sizes of 50 MB to 3 GB are the full ones. The disks had 24 GB free, so the workspaces are forks of 100 trees,
@@ -46,7 +117,7 @@ At the nominal rate the executors compute, and storage is nearly idle: each node
 
 ## Method
 
-- The traffic is [the reference profile](../docs/testing.md#the-benchmark), with default settings but for `--cache-size`. `snapws bench` cannot record phases, so a driver outside the repository played its trace and used its model.
+- The traffic is [the reference profile](../docs/testing.md#the-benchmark), with default settings but for `--cache-size`. `snapws bench` could not record phases, so a driver outside the repository played its trace and used its model.
 - The first column had 60 s of warm-up, 300 s of arrivals and runs of 140 s, so the busiest workspace had 156 open at once. The second followed it without a gap, with 30 s, 190 s and runs of 30 s.
   Each executor began with one tree cached. The second column places a run on such an executor, as `locate` would. With 200 GB caches, random placement would be [47% cold](../docs/sizing.md), between the two.
 - Runs arrive open-loop, so "finished" counts from each run's own arrival, without its idle time and its own writes. Reads count beyond a plain directory, and a rerun counts as commit.
@@ -131,7 +202,7 @@ A quarter of the executors ran each build at the same time, at 22 runs a second.
 
 The second guess was wrong. Those bytes were probably hinted chunks, which no pause holds back: without hints the median mount takes half as long.
 
-## What stands in the way of twice the limit
+## What stood in the way at 8d1c7c8
 
 | obstacle | the measurement | what it would take |
 | --- | --- | --- |
@@ -142,11 +213,3 @@ The second guess was wrong. Those bytes were probably hinted chunks, which no pa
 | A full read is bound by one core, and sets every p99. | A cold one runs at 76 MB/s against 680, with no idle time. A cached one runs at 282 MB/s against 940 in a plain directory, and [needs new pages](cold-reads.md). | Fewer copies, or more cores. At 340 MB/s of new pages, one cached copy alone takes twice the limit on these machines. |
 | A warm run's fixed costs. | Its mount, commit and unmount take 21, 15 and 4 ms, against 4, 4 and 0. The pin alone takes 13 ms on average. Polling `cachestat` is 61% of the warm executors' profile, though only 1.4% of a core. | [warm-path.md](warm-path.md) has the steps. |
 | Nothing admits a burst's misses. | The executors wait for 63% of the time while the storage nodes' network is saturated, and Raft shares that network. | Misses from peers first, and a bound on connections for each executor. |
-
-## Questions for separate machines
-
-One machine cannot limit the kernel's threads to an executor's cores, and has no network. So three questions need more:
-
-1. On five storage nodes and 12 executors: which work sets the p99, before the changes to the read path, and after them?
-2. On the same: is the p99 half that of 6d97976 and of 53cc2b5, on the seeds 601, 602 and 603?
-3. With 800 executors: where does the time go now, and do 800 cold runs at once cause an election, or stop commits for over 2 s?
