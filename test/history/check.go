@@ -334,9 +334,20 @@ func (c *checker) checkEmptyCommit(p proposal) {
 	for head < c.getHead() && c.generations[head+1].operation.getEnd() < p.getStart() {
 		head++
 	}
-	if reason := c.compareHistory(p, head); reason != "" {
-		c.addViolation(p.Operation, "P3: missed conflict of a commit without changes: after base %d, %q", p.mountGeneration, reason)
+	// A link on the way to a required path conflicts only while the head has it.
+	if c.conflictsWithEveryHead(p, head) {
+		c.addViolation(p.Operation, "P3: missed conflict of a commit without changes: after base %d, %q", p.mountGeneration, c.compareHistory(p, head))
 	}
+}
+
+// conflictsWithEveryHead considers the generations from firstHead to the newest that storage could have had.
+func (c *checker) conflictsWithEveryHead(p proposal, firstHead uint64) bool {
+	for head := max(firstHead, c.findLatestHead(p)); head >= firstHead; head-- {
+		if c.compareHistory(p, head) == "" {
+			return false
+		}
+	}
+	return true
 }
 
 // checkRefusal requires a head, among those that storage could have had, at which the rules refuse the proposal.
@@ -349,7 +360,7 @@ func (c *checker) checkRefusal(p proposal) {
 	for head > p.mountGeneration && c.findConflict(p, head) == "" {
 		head--
 	}
-	if head == p.mountGeneration || len(p.Conflicts) == 0 {
+	if head == p.mountGeneration && !p.conflictsOnlyOnMoveTargets() || len(p.Conflicts) == 0 {
 		c.addViolation(p.Operation, "P3: false conflict: %d changes on base %d can be merged onto every head up to %d", len(p.delta), p.mountGeneration, latest)
 		return
 	}

@@ -167,6 +167,7 @@ func (m *model) compareContent(p proposal, head uint64) string {
 func (m *model) compareHistory(p proposal, head uint64) string {
 	sharedDirectories := m.listSharedDirectories(p, head)
 	requiredPaths, _ := p.listRequiredPaths()
+	headContent := m.generations[head].content.toListing()
 	for number := p.mountGeneration + 1; number <= head; number++ {
 		upstream := m.generations[number]
 		isForeign := upstream.operation.MountPath != p.MountPath
@@ -174,7 +175,10 @@ func (m *model) compareHistory(p proposal, head uint64) string {
 			return "a restore moved the head"
 		}
 		for _, changedPath := range upstream.listWrittenPaths() {
-			isRequired := p.RequireHead || slices.ContainsFunc(requiredPaths, func(root string) bool { return isWithin(changedPath, root) })
+			isLink := headContent[changedPath].Target != ""
+			isRequired := p.RequireHead || slices.ContainsFunc(requiredPaths, func(root string) bool {
+				return isWithin(changedPath, root) || isLink && isWithin(root, changedPath)
+			})
 			if isForeign && isRequired {
 				return "a precondition covers " + changedPath
 			}

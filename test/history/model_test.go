@@ -17,6 +17,13 @@ func newSnapshotWithQueue(sizes map[string]int64) Snapshot {
 	return NewSnapshot(content)
 }
 
+// newSnapshotWithLink is newSnapshot with the symbolic link "link" to target.
+func newSnapshotWithLink(sizes map[string]int64, target string) Snapshot {
+	content := newContent(sizes)
+	content["link"] = tree.Entry{Path: "link", Mode: fs.ModeSymlink, Target: target}
+	return NewSnapshot(content)
+}
+
 // checkSequence checks operations that follow the mounts "first" and "second" of generation 1. Those with Conflicts are refused.
 func checkSequence(operations ...Operation) error {
 	sequence := newValidOperations()[:2]
@@ -54,6 +61,14 @@ func TestCheckAllowsExactlyOneVerdict(t *testing.T) {
 			bothCreations, Operation{Kind: Commit, MountPath: "first", Generation: 4, Content: newSnapshotWithQueue(edited), RequireUnchanged: []string{"queue"}},
 			"queue", true,
 		},
+		"precondition on a link that the run has made": {
+			[]Operation{{Kind: Commit, MountPath: "first", Generation: 2, Content: newSnapshot(edited)}},
+			Operation{Kind: Commit, MountPath: "second", Generation: 3, Content: newSnapshotWithLink(unchanged, "a"), RequireUnchanged: []string{"link"}}, "a", true,
+		},
+		"precondition below another commit's link": {
+			[]Operation{{Kind: Commit, MountPath: "first", Generation: 2, Content: newSnapshotWithLink(unchanged, "d")}},
+			Operation{Kind: Commit, MountPath: "second", Generation: 3, Content: newSnapshot(edited), RequireUnchanged: []string{"link/b"}}, "link/b", true,
+		},
 		"require-head after a restore of the head": {
 			[]Operation{{Kind: Restore, Generation: 2, SourceGeneration: 1}},
 			Operation{Kind: Commit, MountPath: "first", Generation: 3, Content: newSnapshot(edited), RequireHead: true}, "", true,
@@ -73,5 +88,18 @@ func TestCheckAllowsExactlyOneVerdict(t *testing.T) {
 			require.NoError(t, acceptanceErr, name)
 			require.ErrorContains(t, refusalErr, "P3: false conflict", name)
 		}
+	}
+}
+
+func TestCheckAllowsAConflictOnlyOnAPossibleMoveTarget(t *testing.T) {
+	for hash, isAllowed := range map[byte]bool{0: true, 1: false} {
+		content := newContent(map[string]int64{"a": 1})
+		content["b"] = tree.Entry{Path: "b", Size: 1, Hash: [32]byte{hash}}
+		err := checkSequence(
+			Operation{Kind: Commit, MountPath: "second", Generation: 2, Content: NewSnapshot(content)},
+			Operation{Kind: Commit, MountPath: "first", Generation: 3, Content: newSnapshot(map[string]int64{"a": 2})},
+			Operation{Kind: Commit, MountPath: "second", Content: newSnapshot(map[string]int64{"a": 1}), Conflicts: []client.Conflict{{Path: "a", Generation: 3}}},
+		)
+		require.Equal(t, isAllowed, err == nil, err)
 	}
 }

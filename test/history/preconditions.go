@@ -48,14 +48,15 @@ func followPath(saved tree.Listing, target string) (covered []string, isValid bo
 	return covered, false
 }
 
-// listRequiredPaths resolves all preconditions of p.
+// listRequiredPaths resolves all preconditions of p, with the saved links and with those that the run has made. Only the former can make one invalid.
 func (p proposal) listRequiredPaths() (paths []string, isValid bool) {
 	for _, target := range p.RequireUnchanged {
 		covered, isValid := resolvePrecondition(p.saved, target)
 		if !isValid {
 			return nil, false
 		}
-		paths = append(paths, covered...)
+		coveredNow, _ := resolvePrecondition(p.Content.toListing(), target)
+		paths = slices.Concat(paths, covered, coveredNow)
 	}
 	return paths, true
 }
