@@ -78,6 +78,11 @@ var safeguards = []safeguard{
 		simulatorPackage, []string{"TestOverrideKeepsWhatAnySurvivorHolds"},
 	},
 	{
+		"valid mounts after an override", "state/fence.go",
+		"t.global.Index, t.global.FenceIndex = index, index", "t.global.Index = index",
+		simulatorPackage, []string{"TestOverrideFencesEarlierMounts"},
+	},
+	{
 		"messages of a superseded boot", "consensus/replica/peers.go",
 		"if message.FromBoot != sender.bootID || !isHandshake", "if isHandshake && message.FromBoot != sender.bootID || !isHandshake",
 		simulatorPackage, []string{"TestAcknowledgementOfASupersededBootIsDropped"},

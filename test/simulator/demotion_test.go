@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
-	"github.com/quillfern/snapws/proto/pb"
 )
 
 func enableDemotion(s *simulation) { s.demotionTicks = uint64(2 * time.Second / replica.TickInterval) }
@@ -156,7 +155,7 @@ func TestOverrideCountsADemotedSurvivor(t *testing.T) {
 		s.demote(e)
 		crashNodes(a, b, c, d)
 		s.healPartition()
-		d.identity = &pb.KnownConfiguration{Configuration: d.identity.GetConfiguration(), LostIds: []uint64{a.id, b.id, c.id}}
+		d.declareLost(a, b, c)
 		d.boot()
 		s.waitUntil("the lost members are removed", func() bool { return slices.Equal(s.listMembers(), []*node{d, e}) })
 	})

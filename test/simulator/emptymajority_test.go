@@ -1,10 +1,6 @@
 package simulator
 
-import (
-	"testing"
-
-	"github.com/quillfern/snapws/proto/pb"
-)
+import "testing"
 
 func TestEmptyMajorityWaitsForTheOverride(t *testing.T) {
 	runScript(t, func(s *simulation, a, b, c, d, _ *node) {
@@ -19,7 +15,7 @@ func TestEmptyMajorityWaitsForTheOverride(t *testing.T) {
 		s.expect(s.history.getCommitIndex() == commitIndex, "nothing is committed with the votes of the emptied nodes")
 
 		crashNodes(a, b, c, d)
-		d.identity = &pb.KnownConfiguration{Configuration: d.identity.GetConfiguration(), LostIds: []uint64{a.id, b.id, c.id}}
+		d.declareLost(a, b, c)
 		d.boot()
 		s.runFor(electionTime)
 	})

@@ -76,6 +76,11 @@ func (s *simulation) checkConfiguration(configuration *pb.Configuration) {
 		} else if configuration.GetDemotedId() != before.GetDemotedId() && len(configuration.GetRemovedIds()) == len(before.GetRemovedIds()) {
 			name = "reinstatements"
 		}
+		for _, id := range s.workload.lostIDs {
+			if slices.Contains(configuration.GetRemovedIds(), id) && !slices.Contains(h.getConfiguration().GetRemovedIds(), id) {
+				clear(s.workload.isMountValid)
+			}
+		}
 		h.configurations = append(h.configurations, configuration)
 		s.record(name, "configuration", configuration)
 	}

@@ -336,6 +336,3 @@ func (m currentMachine) Apply(batch *pebble.Batch, index uint64, membership *pb.
 	}
 	return m.Machine.Apply(batch, index, membership, command)
 }
-
-// FenceHoldings keeps the mounts valid, because the model checks that an override loses no commit of a survivor.
-func (currentMachine) FenceHoldings(*pebble.Batch, uint64, uint64) error { return nil }

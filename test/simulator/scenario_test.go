@@ -260,7 +260,7 @@ func TestOverrideAfterLostMajority(t *testing.T) {
 		s.runFor(electionTime)
 		s.expect(s.findLeader() == nil, "two of five elect nobody")
 		d.crash()
-		d.identity = &pb.KnownConfiguration{Configuration: d.identity.GetConfiguration(), LostIds: []uint64{a.id, b.id, c.id}}
+		d.declareLost(a, b, c)
 		d.boot()
 		s.waitUntil("the lost members are removed", func() bool { return slices.Equal(s.listMembers(), []*node{d, e}) })
 		bootNodes(a, b, c)
@@ -333,7 +333,7 @@ func TestOverrideKeepsWhatAnySurvivorHolds(t *testing.T) {
 		crashNodes(a, b, c)
 		s.healPartition()
 		s.network.filter = func(m replica.Message) bool { return m.Raft == nil || m.From != c.id }
-		c.identity = &pb.KnownConfiguration{Configuration: c.identity.GetConfiguration(), LostIds: []uint64{a.id, b.id}}
+		c.declareLost(a, b)
 		c.boot()
 		s.runFor(electionTime)
 	})

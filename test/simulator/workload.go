@@ -31,6 +31,9 @@ type workload struct {
 	acknowledgedHead  uint64
 	targets           map[string]string // each path is a symbolic link
 	changeGenerations map[string]uint64
+	// isMountValid has the IDs of the mounts that were opened since the last removal of one of lostIDs.
+	isMountValid map[string]bool
+	lostIDs      []uint64
 }
 
 // request is a command that a client repeats until some leader acknowledges it.
@@ -39,8 +42,10 @@ type request struct {
 	entry   *raftpb.Entry
 	base    uint64 // a commit's mount generation
 	// minGeneration had been acknowledged before the request began.
-	minGeneration  uint64
-	expected       *outcome // set when the request first commits
+	minGeneration uint64
+	expected      *outcome // set when the request first commits
+	// fencedIndex is that of the first repeat of an OpenMount after a fence, or 0. From there on the request is refused.
+	fencedIndex    uint64
 	isAcknowledged bool
 	onResult       func(generation uint64)
 }
@@ -51,6 +56,16 @@ type outcome struct {
 	errorCode  string
 }
 
+var fencedOutcome = outcome{errorCode: "base_expired"}
+
+// getExpected returns the outcome of the committed request r in the entry at index.
+func (r *request) getExpected(index uint64) outcome {
+	if r.fencedIndex > 0 && index >= r.fencedIndex {
+		return fencedOutcome
+	}
+	return *r.expected
+}
+
 // proposal is a request that was appended in term.
 type proposal struct {
 	request *request
@@ -58,7 +73,10 @@ type proposal struct {
 }
 
 func newWorkload(s *simulation) workload {
-	return workload{workspaceID: s.drawID(), requests: map[string]*request{}, targets: map[string]string{}, changeGenerations: map[string]uint64{}}
+	return workload{
+		workspaceID: s.drawID(), requests: map[string]*request{},
+		targets: map[string]string{}, changeGenerations: map[string]uint64{}, isMountValid: map[string]bool{},
+	}
 }
 
 func (s *simulation) drawID() []byte { return fmt.Appendf(nil, "%016x", s.random.Uint64()) }
@@ -157,10 +175,19 @@ func (s *simulation) advanceModel(entry *raftpb.Entry) {
 	}
 	if r.expected != nil {
 		s.Statistics["repeated requests"]++
+		if open := r.command.GetOpenMount(); open != nil && !w.isMountValid[string(open.GetMountId())] && r.fencedIndex == 0 {
+			r.fencedIndex = entry.GetIndex()
+		}
 		return
 	}
 	if r.command.GetCreateWorkspace() != nil {
 		w.head = 1
+	} else if open := r.command.GetOpenMount(); open != nil {
+		w.isMountValid[string(open.GetMountId())] = true
+	} else if !w.isMountValid[string(r.command.GetCommit().GetMountId())] {
+		s.Statistics["fenced commits"]++
+		r.expected = &fencedOutcome
+		return
 	}
 	for _, change := range r.command.GetCommit().GetPayload().GetDelta().GetChanges() {
 		path := string(change.GetEntry().GetPath())
@@ -185,15 +212,15 @@ func getOutcome(result replica.Result) outcome {
 }
 
 func (p *process) checkResult(entry *raftpb.Entry, result replica.Result) {
-	if r := p.workload.requests[string(entry.GetData())]; r != nil && getOutcome(result) != *r.expected {
-		p.failf("node %d returns {%v} for {%v} at index %d; expected %+v", p.id, result.Value, r.command, result.Index, *r.expected)
+	if r := p.workload.requests[string(entry.GetData())]; r != nil && getOutcome(result) != r.getExpected(result.Index) {
+		p.failf("node %d returns {%v} for {%v} at index %d; expected %+v", p.id, result.Value, r.command, result.Index, r.getExpected(result.Index))
 	}
 }
 
 // acknowledge gives a client its result, which must be its own and not older than any earlier one (P2).
 func (s *simulation) acknowledge(r *request, result replica.Result) {
 	actual := getOutcome(result)
-	if r.expected == nil || actual != *r.expected || actual.errorCode == "" && actual.generation < r.minGeneration {
+	if r.expected == nil || actual != r.getExpected(result.Index) || actual.errorCode == "" && actual.generation < r.minGeneration {
 		s.failf("the client of {%v} gets %+v; expected %+v, at generation %d or later", r.command, actual, r.expected, r.minGeneration)
 	}
 	if !r.isAcknowledged {
