@@ -204,13 +204,19 @@ func combineFailures(failures []error, candidateCount, requiredCount int) error 
 	if candidateCount < requiredCount {
 		return apierror.New(apierror.Unavailable, "%d storage nodes are required, and only %d are eligible", requiredCount, candidateCount)
 	}
-	code := apierror.Unavailable
+	code, unavailableCount := apierror.Unavailable, 0
 	messages := make([]string, len(failures))
 	for index, failure := range failures {
 		messages[index] = failure.Error()
 		if failureCode := apierror.From(failure).Code; failureCode == apierror.Busy || failureCode == apierror.NoSpace && code != apierror.Busy {
 			code = failureCode
+		} else if failureCode == apierror.Unavailable {
+			unavailableCount++
 		}
+	}
+	// A busy node means load and no outage only if enough nodes have answered.
+	if code == apierror.Busy && candidateCount-unavailableCount < requiredCount {
+		code = apierror.Unavailable
 	}
 	return apierror.New(code, "%s", strings.Join(messages, "; "))
 }

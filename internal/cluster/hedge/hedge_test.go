@@ -79,3 +79,18 @@ func TestNodeThatRefusesAfterTheLastHedgeIsTriedAgain(t *testing.T) {
 		require.Equal(t, []int{1, 2}, attemptCounts)
 	})
 }
+
+func TestBusyNodeDoesNotHideAnOutage(t *testing.T) {
+	for expected, codes := range map[apierror.Code][]apierror.Code{
+		apierror.Unavailable: {apierror.Busy, apierror.Unavailable, apierror.Unavailable},
+		apierror.Busy:        {apierror.Busy, apierror.Busy, apierror.Unavailable},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			request := newRequest(nil)
+			request.RequiredCount, request.IsPartialUseful = 2, true
+			request.Attempt = func(_ context.Context, index int) error { return apierror.New(codes[index], "node %d", index) }
+			_, err := RunRequest(t.Context(), health.NewTracker(nil), request)
+			require.Equal(t, expected, apierror.From(err).Code, err)
+		})
+	}
+}
