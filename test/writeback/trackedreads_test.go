@@ -105,6 +105,16 @@ func TestRebaseKeepsAReadStale(t *testing.T) {
 	})
 }
 
+func TestStaleListingNamesAGenerationAfterTheRead(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "mkdir tasks")
+		r := w.mountTracked("ls tasks", "tasks/")
+		w.change("touch tasks/new")
+		r.rebase(client.RebaseOptions{})
+		require.Contains(t, r.failCommit(plain, client.ErrConflict).Conflicts, client.Conflict{Path: "tasks", Generation: r.Generation + 1})
+	})
+}
+
 func TestEveryMatchCountsAsReadAfterARestart(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})

@@ -186,6 +186,9 @@ func (l *CommitState) newStaleError(ctx context.Context, reasons map[string]stri
 	var conflicts []*pb.Conflict
 	for _, path := range paths {
 		entry := changed.entries[path]
+		if reasons[path] == reasonRebasedRead && entry.entry.Kind == manifest.Directory {
+			entry = headEntry{} // The directory's own last change says nothing about that of its listing.
+		}
 		generation := cmp.Or(uint64(entry.changedGeneration), head.generation)
 		conflicts = append(conflicts, &pb.Conflict{Path: []byte(path), Generation: generation, Author: entry.author, Labels: entry.labels})
 	}
