@@ -12,6 +12,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -60,7 +61,7 @@ func hasLargeCommit(before, after *pb.HeadTotals) bool {
 		return false
 	}
 	growth, smallChanges := after.GetTotalBytes()-before.GetTotalBytes(), smallCommitChanges*int64(after.GetGeneration()-before.GetGeneration())
-	return max(growth, -growth) >= minCatchUpBytes ||
+	return max(growth, -growth) >= failpoint.Override("catch-up.min-bytes", int64(minCatchUpBytes)) ||
 		before.GetChangeCount() > 0 && after.GetChangeCount()-before.GetChangeCount() >= minCatchUpChanges+smallChanges
 }
 
@@ -122,6 +123,7 @@ func (s *service) catchUp(ctx context.Context, workspaceID id.Workspace, m recen
 		return err
 	}
 	defer p.Close()
+	failpoint.Reach("catch-up.pinned")
 	view, err := s.fetcher.OpenView(ctx, s.addViewOptions(p.Request, &instance{}, true))
 	if err != nil {
 		return err
