@@ -71,9 +71,9 @@ So pages are charged as they arrive, without waiting. A call that runs out only 
 
 ## Commits, manifests and archives
 
-- **A commit** waits once, after its capture has shown the number of changes, and before it holds a reservation or the memory of a merge. One that already has a reservation is not charged, because the holders may be waiting for it.
+- **A commit** waits once, after its capture has shown the number of changes, and before it holds a reservation or the memory of a merge. One that already has a reservation is charged without waiting. No budget is held [during a long wait for one](bugs/waiting-commit-holds-its-memory.md).
 - **A manifest** is charged until its call ends. A charge for each call was rejected on paper: the generations of a workspace share their memory, so it would have queued the writers of one large workspace for nothing.
-- **An archive** shows its size only as it arrives, so its charge grows, and a timeout ends a cycle of waiting uploads. A later `zstd` frame can have a larger window than the first, and the library has no callback.
+- **An archive** shows its size only as it arrives, so its charge grows, and [a second budget](bugs/concurrent-imports-wait-for-each-other.md) ends a cycle of waiting uploads. A later `zstd` frame can have a larger window than the first, and the library has no callback.
   So a reader in front of it looks for frame headers. Charging the largest window for each upload would have allowed one at a time under 512 MB.
 
 ## What is not bounded

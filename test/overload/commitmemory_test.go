@@ -60,3 +60,55 @@ func TestLargeCommitsWaitForMemoryAndSmallOnesDoNot(t *testing.T) {
 	require.NoError(t, <-firstResult)
 	require.NoError(t, commit(t.Context(), second))
 }
+
+func TestCommitBehindAReservationDelaysNoOtherWorkspace(t *testing.T) {
+	testcluster.RequireIntegration(t)
+	t.Parallel()
+	const largeChangeCount = 100
+	cluster := testcluster.Start(t, testcluster.Config{
+		StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Copy, Overrides: map[string]int64{"writeback.commit-memory-bytes": largeChangeCount * 3 << 10},
+	})
+	executor := cluster.Executors[0]
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
+	defer cancel()
+	base := strings.Repeat("line\n", 80_000) // Its merge takes a turn among the large ones.
+	mountWithLog := func(workspace, content string, directoryCount int) string {
+		directory := cluster.Mount(executor, workspace, client.MountOptions{}).Path
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "log"), []byte(content), 0o644))
+		for index := range directoryCount {
+			require.NoError(t, os.Mkdir(filepath.Join(directory, fmt.Sprint(index)), 0o755))
+		}
+		return directory
+	}
+	commit := func(directory string) error {
+		_, err := executor.Client.Commit(ctx, directory, client.CommitOptions{Merge: client.MergeUnion})
+		return err
+	}
+	// A commit that conflicts waits for a reservation of its own. The leader holds back one that does not.
+	for pointName, upstream := range map[string]string{"commit.before-reservation": "upstream\n", "commit.before-effect": ""} {
+		hot, other := pointName+"/hot", pointName+"/other"
+		cluster.Create(hot, "")
+		cluster.Create(other, "")
+		require.NoError(t, commit(mountWithLog(hot, base, 0)))
+		waiting, unrelated := mountWithLog(hot, base+"own\n", largeChangeCount), mountWithLog(other, "", largeChangeCount)
+		if upstream != "" {
+			require.NoError(t, commit(mountWithLog(hot, base+upstream, 0)))
+		}
+		reservation, err := executor.Client.Reserve(ctx, hot, []string{"log"})
+		require.NoError(t, err)
+		point := executor.DelayAt(pointName, 0)
+		result := make(chan error, 1)
+		go func() { result <- commit(waiting) }()
+		point.WaitForHits(1)
+		require.NoError(t, commit(unrelated))
+		reservation.Release()
+		require.NoError(t, <-result)
+		point.Disable()
+
+		require.NoError(t, os.WriteFile(filepath.Join(waiting, "log"), []byte(base+"own\nlater\n"), 0o644))
+		require.NoError(t, commit(waiting))
+		content, err := os.ReadFile(filepath.Join(cluster.Mount(executor, hot, client.MountOptions{}).Path, "log"))
+		require.NoError(t, err)
+		require.ElementsMatch(t, strings.Fields(upstream+"own later"), strings.Fields(strings.TrimPrefix(string(content), base)))
+	}
+}

@@ -31,7 +31,7 @@ var (
 )
 
 // WaitForMemory waits until the merges of changes are likely to fit, unless an earlier call did. Close ends the claim.
-// The caller must hold no reservation, because the merges that it waits for may wait for that.
+// The caller must call ReleaseQueuedMemory during a long wait for a reservation, whose holder may be waiting here.
 func (m *Mount) WaitForMemory(ctx context.Context, changes []changeset.Change) error {
 	var byteCount int64
 	for _, change := range changes {
@@ -46,6 +46,17 @@ func (m *Mount) WaitForMemory(ctx context.Context, changes []changeset.Change) e
 	}
 	m.queuedWeight = weight
 	return nil
+}
+
+// ReleaseQueuedMemory ends the claim of WaitForMemory and drops Sides. Without such a claim it does nothing.
+func (m *Mount) ReleaseQueuedMemory() {
+	if m.queuedWeight == 0 {
+		return
+	}
+	m.releaseMemory(m.sideBytes)
+	clear(m.Sides)
+	largeMerges.Release(m.queuedWeight)
+	m.sideBytes, m.queuedWeight = 0, 0
 }
 
 // acquireWorkMemory waits for the memory that mergeContent allocates. A merge that exceeds the budget runs alone.

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -38,6 +39,24 @@ func TestLargeMergesTakeTurnsAndLeaveRoomForSmallOnes(t *testing.T) {
 		holdMerge(smallBytes, 0)
 		require.Equal(t, start, time.Now(), "the virtual clock advances only while every goroutine waits")
 		merges.Wait()
+	})
+}
+
+func TestReleasedMergeHoldsNoMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxBytes = 16 << 20
+		file := manifest.Entry{Path: "log", Size: maxBytes / 5}
+		change, read := changeset.Change{Before: file, After: file}, func(context.Context, manifest.Entry) ([]byte, error) { return nil, nil }
+		input := Input{Memory: semaphore.NewWeighted(maxBytes), MaxBytes: maxBytes, ReadSaved: read, ReadOwn: read}
+		for range 3 {
+			m := NewMount(input)
+			defer m.Close()
+			require.NoError(t, m.WaitForMemory(t.Context(), []changeset.Change{change}))
+			_, err := m.ReadSides(t.Context(), change)
+			require.NoError(t, err)
+			m.ReleaseQueuedMemory()
+			require.Empty(t, m.Sides)
+		}
 	})
 }
 

@@ -59,6 +59,8 @@ type Mount struct {
 	// Sides has the results of ReadSides by path.
 	Sides     map[string]Sides
 	heldBytes int64
+	// sideBytes is the part of heldBytes that ReadSides has reserved.
+	sideBytes int64
 	// queuedWeight is what WaitForMemory has acquired.
 	queuedWeight int64
 	// looseRefs holds the content of Git's files of one ref. isGitRefresh says of an index or packed-refs whether it has the saved one's entries.
@@ -107,6 +109,7 @@ func (m *Mount) ReadSides(ctx context.Context, change changeset.Change) (sides S
 	if err = m.reserveMemory(change.Before.Size + change.After.Size); err != nil {
 		return sides, err
 	}
+	m.sideBytes += change.Before.Size + change.After.Size
 	if sides.Ancestor, err = m.ReadSaved(ctx, change.Before); err != nil {
 		return sides, err
 	}

@@ -9,18 +9,21 @@ import (
 )
 
 // archiveMemory bounds the entries and the zstd windows of the archives that are being imported.
+//
+// Only an archive shows its size, so a charge grows, and uploads that each hold a part of budget could wait for each other.
+// Such an upload also waits for overflow, of which it takes all that it may still need. The holders of overflow never wait again.
 type archiveMemory struct {
-	budget               *keyedsemaphore.Shared
+	budget, overflow     *keyedsemaphore.Shared
 	capacity, shareBytes int64
 }
 
-func newArchiveMemory() *archiveMemory {
-	capacity := memorylimit.GetCacheBudget(3, 16<<20, math.MaxInt64)
-	return &archiveMemory{keyedsemaphore.NewShared(capacity, capacity/2), capacity, capacity / 2}
+func getArchiveCapacity() int64 { return memorylimit.GetCacheBudget(3, 16<<20, math.MaxInt64) }
+
+func newArchiveMemory(capacity int64) *archiveMemory {
+	return &archiveMemory{keyedsemaphore.NewShared(capacity, capacity/2), keyedsemaphore.NewShared(capacity, capacity/2), capacity, capacity / 2}
 }
 
-// An archiveCharge is one upload's part of archiveMemory. Only the archive shows its size, so the charge grows.
-// Uploads that wait for each other's memory are busy after maxExportWait.
+// An archiveCharge is one upload's part of archiveMemory.
 type archiveCharge struct {
 	memory    *archiveMemory
 	byteCount int64
@@ -38,9 +41,43 @@ func (c *archiveCharge) growTo(ctx context.Context, byteCount int64) error {
 		return nil
 	}
 	byteCount = min(byteCount+stepBytes, maxBytes)
-	release, err := waitForMemory(ctx, c.memory.budget, byteCount-c.byteCount, "imports of archives")
-	if err == nil {
+	if release, isAcquired := c.memory.budget.TryAcquire(getTenant(ctx), byteCount-c.byteCount); isAcquired {
 		c.byteCount, c.releases = byteCount, append(c.releases, release)
+		return nil
+	}
+	targets := map[*keyedsemaphore.Shared]int64{c.memory.budget: byteCount}
+	if c.byteCount > 0 {
+		targets[c.memory.overflow] = maxBytes
+	}
+	return c.waitForAny(ctx, targets)
+}
+
+// waitForAny raises the charge to one of targets, from the budget that is its key.
+func (c *archiveCharge) waitForAny(ctx context.Context, targets map[*keyedsemaphore.Shared]int64) (err error) {
+	type grant struct {
+		byteCount int64
+		release   func()
+		err       error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	grants, heldBytes := make(chan grant), c.byteCount
+	for budget, byteCount := range targets {
+		go func() {
+			release, err := waitForMemory(ctx, budget, byteCount-heldBytes, "imports of archives")
+			grants <- grant{byteCount, release, err}
+		}()
+	}
+	for range targets {
+		result := <-grants
+		if cancel(); result.err != nil {
+			err = result.err
+		} else {
+			c.byteCount, c.releases = max(c.byteCount, result.byteCount), append(c.releases, result.release)
+		}
+	}
+	if c.byteCount > heldBytes {
+		return nil
 	}
 	return err
 }

@@ -2,14 +2,17 @@ package workspaceapi
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/id"
-	"github.com/quillfern/snapws/internal/platform/keyedsemaphore"
 	"github.com/quillfern/snapws/internal/platform/progress"
 )
 
@@ -56,7 +59,7 @@ func TestManifestsCountUntilTheirCallsEnd(t *testing.T) {
 func TestArchivesWaitForTheirTenantsShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const shareBytes = 8 << 20
-		memory := &archiveMemory{keyedsemaphore.NewShared(2*shareBytes, shareBytes), 2 * shareBytes, shareBytes}
+		memory := newArchiveMemory(2 * shareBytes)
 		acme, other := WithScope(t.Context(), Scope{MountID: "acme"}), WithScope(t.Context(), Scope{MountID: "other"})
 		large, waiting := &archiveCharge{memory: memory}, &archiveCharge{memory: memory}
 		for byteCount := int64(0); byteCount < 4*shareBytes; byteCount += 100_000 {
@@ -68,4 +71,33 @@ func TestArchivesWaitForTheirTenantsShare(t *testing.T) {
 		large.release()
 		require.NoError(t, waiting.growTo(acme, shareBytes))
 	})
+}
+
+func TestGrowingArchivesDoNotDeadlockBesideAStalledOne(t *testing.T) {
+	for _, tenant := range []string{"", "acme"} {
+		synctest.Test(t, func(t *testing.T) {
+			const capacity, uploadCount = 64 << 20, 4
+			memory, ctx := newArchiveMemory(capacity), WithScope(t.Context(), Scope{MountID: tenant})
+			stalled := &archiveCharge{memory: memory}
+			require.NoError(t, stalled.growTo(ctx, 1<<20))
+			var uploads sync.WaitGroup
+			var chargedBytes atomic.Int64
+			for range uploadCount {
+				uploads.Go(func() {
+					charge := &archiveCharge{memory: memory}
+					for byteCount := int64(0); byteCount < capacity*3/4; byteCount += 1 << 20 {
+						previousBytes := charge.byteCount
+						assert.NoError(t, charge.growTo(ctx, byteCount))
+						assert.LessOrEqual(t, chargedBytes.Add(charge.byteCount-previousBytes), int64(2*capacity))
+						time.Sleep(time.Millisecond) // The uploads advance together.
+					}
+					chargedBytes.Add(-charge.byteCount)
+					charge.release()
+				})
+			}
+			uploads.Wait()
+			stalled.release()
+			require.Zero(t, memory.budget.CountKeys()+memory.overflow.CountKeys())
+		})
+	}
 }

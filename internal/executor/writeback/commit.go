@@ -90,7 +90,7 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 	if c.changes, c.skipped, c.private, err = l.findCommittedChanges(ctx, capture); err != nil {
 		return nil, err
 	}
-	releaseMemory, err := c.waitForMemory(ctx)
+	releaseMemory, err := c.chargeMemory(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -17,10 +18,12 @@ const (
 	commitBytesPerChange = 2 << 10
 	// A commit of up to maxUnchargedChanges never waits.
 	maxUnchargedChanges = 64
+	// maxChargedWait bounds how long a commit holds a budget while it waits behind a reservation, which a rerun has for minutes.
+	maxChargedWait = time.Second
 )
 
 // getCommitMemory returns the budget of this process, of which a namespace gets half.
-// Its holders may wait for the memory of merges and uploads, and for reservations, so whoever holds one of those must not wait for it.
+// Its holders may wait for the memory of merges and uploads, so whoever holds one of those must not wait for it.
 var getCommitMemory = sync.OnceValue(func() *keyedsemaphore.Shared {
 	capacity := failpoint.Override("writeback.commit-memory-bytes", memorylimit.GetCacheBudget(3, 16<<20, math.MaxInt64))
 	return keyedsemaphore.NewShared(capacity, capacity/2)
@@ -38,10 +41,47 @@ func waitForCommitMemory(ctx context.Context, workspace string, changeCount int)
 	return release, nil
 }
 
-// waitForMemory does not charge a commit under a reservation. Other commits may be waiting for that, and a path has only one.
-func (c *commit) waitForMemory(ctx context.Context) (release func(), _ error) {
-	if len(c.request.GetReservationId())+len(c.record.GetReservationId()) > 0 {
+// chargeMemory sets c.charge until the caller calls release. A commit under a reservation does not wait, because other writers wait for it.
+func (c *commit) chargeMemory(ctx context.Context) (release func(), err error) {
+	charge := &commitCharge{workspace: c.record.GetWorkspace().GetName(), changeCount: len(c.changes)}
+	if charge.changeCount <= maxUnchargedChanges {
 		return func() {}, nil
+	} else if len(c.request.GetReservationId())+len(c.record.GetReservationId()) > 0 {
+		charge.overdraw()
+	} else if charge.release, err = waitForCommitMemory(ctx, charge.workspace, charge.changeCount); err != nil {
+		return nil, err
 	}
-	return waitForCommitMemory(ctx, c.record.GetWorkspace().GetName(), len(c.changes))
+	c.charge = charge
+	return func() { c.charge = nil; charge.release() }, nil
+}
+
+// A commitCharge is the part of getCommitMemory that one call of Commit holds.
+type commitCharge struct {
+	workspace   string
+	changeCount int
+	release     func()
+}
+
+func (c *commitCharge) overdraw() {
+	c.release = getCommitMemory().Overdraw(manifest.GetNamespace(c.workspace), int64(c.changeCount)*commitBytesPerChange)
+}
+
+// waitForWriters calls wait, which may block behind a reservation. The charge, which may be nil, does not count during a long wait.
+func (c *commitCharge) waitForWriters(wait func()) {
+	if c == nil {
+		wait()
+	} else if releaseDuringLongWait(c.release, wait) {
+		c.overdraw()
+	}
+}
+
+// releaseDuringLongWait calls wait, and concurrently release if wait exceeds maxChargedWait. It returns after both.
+func releaseDuringLongWait(release, wait func()) (isReleased bool) {
+	release = sync.OnceFunc(release)
+	timer := time.AfterFunc(maxChargedWait, release)
+	wait()
+	if isReleased = !timer.Stop(); isReleased {
+		release()
+	}
+	return isReleased
 }

@@ -86,6 +86,8 @@ type CommitState struct {
 	ownLinks []manifest.Entry
 	// movedEntries are those of recordMovedEntries since the last TakeMovedKeys, by their key as a read.
 	movedEntries map[string]manifest.Entry
+	// charge is set while a commit of more than maxUnchargedChanges runs.
+	charge *commitCharge
 	// isRebasingLive is set while a live rebase is planned.
 	isRebasingLive bool
 

@@ -104,7 +104,15 @@ func (l *CommitState) hasOmissions(result *pb.Result) bool {
 func (l *CommitState) proposePending(ctx context.Context, isWithdrawal bool) (*pb.Result, error) {
 	tracker := progress.From(ctx)
 	previousPhase := tracker.Enter(progress.PhaseStorage)
-	response, err := l.getAttemptWriter().storage.Propose(ctx, &pb.ProposeRequest{Command: l.protocol.Attempt().GetCommand(), IsWithdrawal: isWithdrawal})
+	command, charge := l.protocol.Attempt().GetCommand(), l.charge
+	if len(command.GetCommit().GetPayload().GetStageId()) > 0 {
+		charge = nil // The leader does not hold a staged commit behind reserved paths, so it stays charged.
+	}
+	var response *pb.ProposeResponse
+	var err error
+	charge.waitForWriters(func() {
+		response, err = l.getAttemptWriter().storage.Propose(ctx, &pb.ProposeRequest{Command: command, IsWithdrawal: isWithdrawal})
+	})
 	tracker.Enter(previousPhase)
 	tracker.AddConflicts(response.GetResult().GetError().GetConflicts())
 	return response.GetResult(), err

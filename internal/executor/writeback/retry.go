@@ -132,15 +132,8 @@ func (l *mergeLoop) reserveAndMerge(ctx context.Context) (*pb.CommitResponse, er
 			contendedFiles = append(contendedFiles, change)
 		}
 	}
-	if len(l.record.GetReservationId()) == 0 {
-		if err := l.own.WaitForMemory(ctx, contendedFiles); err != nil {
-			return nil, err
-		}
-	}
-	for _, change := range contendedFiles {
-		if _, err := l.own.ReadSides(ctx, change); err != nil && !apierror.HasCode(err, apierror.NotFound) {
-			return nil, err
-		}
+	if err := l.readSides(ctx, contendedFiles); err != nil {
+		return nil, err
 	}
 	if len(l.gitGroups) > 0 && l.mergedGeneration == 0 {
 		if err := l.checkMergeable(ctx); err != nil {
@@ -157,9 +150,9 @@ func (l *mergeLoop) reserveAndMerge(ctx context.Context) (*pb.CommitResponse, er
 	request := l.newEntriesRequest(paths[:reservedCount])
 	request.MaxInlineBytes = maxHeadInlineBytes
 	kind, chainedAttemptCount := l.getReservationKind(), l.chainedAttemptCount
-	reservation, entries, err := l.Reserve(ctx, &pb.ReserveRequest{
+	reservation, entries, err := l.reservePaths(ctx, &pb.ReserveRequest{
 		Read: request, Kind: kind, Append: l.findAppend(), HeldReservationId: l.record.GetReservationId(),
-	})
+	}, contendedFiles)
 	if err != nil {
 		return nil, err
 	}
@@ -202,6 +195,36 @@ func (l *mergeLoop) reserveAndMerge(ctx context.Context) (*pb.CommitResponse, er
 		return nil, errRevoked
 	}
 	return response, err
+}
+
+// readSides waits for the memory of the merges of files, and reads the mount's two contents of each.
+func (l *mergeLoop) readSides(ctx context.Context, files []changeset.Change) error {
+	if len(l.record.GetReservationId()) == 0 {
+		if err := l.own.WaitForMemory(ctx, files); err != nil {
+			return err
+		}
+	}
+	for _, change := range files {
+		if _, err := l.own.ReadSides(ctx, change); err != nil && !apierror.HasCode(err, apierror.NotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
+// reservePaths is Reserve, but holds no budget during a long wait. It then repeats readSides for files.
+func (l *mergeLoop) reservePaths(
+	ctx context.Context, request *pb.ReserveRequest, files []changeset.Change,
+) (reservation *Reservation, entries *pb.ReadEntriesResponse, err error) {
+	isReleased := releaseDuringLongWait(l.own.ReleaseQueuedMemory, func() {
+		l.charge.waitForWriters(func() { reservation, entries, err = l.Reserve(ctx, request) })
+	})
+	if err == nil && isReleased {
+		if err = l.readSides(ctx, files); err != nil {
+			reservation.Release()
+		}
+	}
+	return reservation, entries, err
 }
 
 // getReservationKind calls a merge short if its work during the reservation is small, whatever the head contains.

@@ -2,6 +2,7 @@ package keyedsemaphore
 
 import (
 	"context"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -47,6 +48,22 @@ func (s *Shared) TryAcquire(key string, weight int64) (release func(), isAcquire
 		return nil, false
 	}
 	return func() { s.total.Release(weight); releaseShare() }, true
+}
+
+// Overdraw is for a caller that must not wait. It returns at once, and holds weight from the time it is free, so later callers wait for it.
+func (s *Shared) Overdraw(key string, weight int64) (release func()) {
+	if release, isAcquired := s.TryAcquire(key, weight); isAcquired {
+		return release
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var holder sync.WaitGroup
+	holder.Go(func() {
+		if release, err := s.Acquire(ctx, key, weight); err == nil {
+			<-ctx.Done()
+			release()
+		}
+	})
+	return func() { cancel(); holder.Wait() }
 }
 
 // CountKeys returns the number of keys that have a holder or a waiter, without the empty one.
