@@ -24,7 +24,7 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - An executor of 6d97976 [ignores the `--save` paths of a failed run](bugs/failed-run-deletes-the-output-that-it-must-save.md), and sends no ID [against a rollback](bugs/earlier-mount-overwrites-a-commit-after-a-rollback.md).
 - Before format version 5, a keyed `restore` that fails twice [can return a generation with another time](bugs/restore-keeps-a-concurrent-modification-time.md).
 - A repeat [lists only 1,024 dropped times](bugs/skipped-omits-yielded-times.md).
-- Costly path rules and the TOML parser [take unbounded time](request-budgets.md#what-is-not-bounded) on an executor or gateway.
+- Costly `track_reads` globs [take unbounded time](request-budgets.md#what-is-not-bounded) for their mount.
 - An executor that is paused or cut off while every storage node is replaced [needs a new `members.json`](bugs/executors-miss-a-quick-replacement.md) (E13).
 - A `--lazy` mount that starts [while the device server is paused](bugs/paused-device-server-stalls-mounts.md) can delay a download of its workspace.
 - After an executor's disk is lost, a mount point [denies access](bugs/mount-point-stays-closed.md) until the next mount there.

@@ -76,8 +76,22 @@ So pages are charged as they arrive, without waiting. A call that runs out only 
 - **An archive** shows its size only as it arrives, so its charge grows, and [a second budget](bugs/concurrent-imports-wait-for-each-other.md) ends a cycle of waiting uploads. A later `zstd` frame can have a larger window than the first, and the library has no callback.
   So a reader in front of it looks for frame headers. Charging the largest window for each upload would have allowed one at a time under 512 MB.
 
+## Path rules and TOML
+
+256 costly globs could take seconds for each long path on an executor or gateway, in code that returns no error.
+
+| option | verdict |
+| --- | --- |
+| Limit the complexity of new rules | Stored rules remain, and a limit that admits ordinary lists still allows 0.5 s for a long path. Rejected on paper. |
+| Stop matching once a counter runs out | A caller that missed the counter would act on a wrong match. Rejected on paper. |
+| **Count the steps for the changed paths before the rules are applied** | Chosen. A path has 2^20 steps, and a call 2^28 more. Rules whose length shows that they fit are not run twice. |
+
+My first allowance of 2^18 was too low: four rules of 256 ordinary globs take 446,000 steps for a path of 88 bytes.
+
+The TOML library's decoder finds keys by a linear search: 1.9 s for 30,000 keys. A limit on keys would have rejected files that merge today, and an estimate of the search needs a tree of the keys.
+That tree is already the check for repeated keys, so it replaces the decoder, and a test compares the two. The ranges of numbers and dates are no longer checked, which a merge of lines cannot change.
+
 ## What is not bounded
 
 - The manifests and changed files of mounts, and the changes of one generation in a watch.
-- The time that path rules take on the executor or gateway: 256 costly globs can take seconds for each long path. It holds no lock that other calls need.
-- The time of the TOML parser, which is quadratic: 1.9 s for 30,000 keys.
+- The time that costly `track_reads` globs take for one mount.

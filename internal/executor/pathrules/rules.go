@@ -39,6 +39,10 @@ type Rules struct {
 
 	hasPrivateCheckout bool
 	gitShared          []glob
+
+	// wildcardBytes is the total length of the patterns of wildcards.
+	wildcards     []wildcardGlob
+	wildcardBytes int
 }
 
 // New validates and compiles the rules, which may be nil.
@@ -60,6 +64,7 @@ func New(message *pb.PathRules) (*Rules, error) {
 	if err := cmp.Or(errs[:]...); err != nil {
 		return nil, err
 	}
+	rules.addWildcardGlobs()
 	return rules, nil
 }
 

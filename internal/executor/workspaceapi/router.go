@@ -49,7 +49,8 @@ type Router struct {
 // NewRouter returns a Router. The caller runs the session and MonitorIdentity of each cell.
 func NewRouter(config Config) *Router {
 	r := &Router{cells: config.Cells, shared: &shared{
-		newChargedManifests(config.Manifests), config.NewSpool, config.GetAuthor, newExportMemory(), newListMemory(), newPatchMemory(), newArchiveMemory(getArchiveCapacity()),
+		newChargedManifests(config.Manifests), config.NewSpool, config.GetAuthor,
+		newExportMemory(), newListMemory(), newPatchMemory(), newArchiveMemory(getArchiveCapacity()),
 	}}
 	config.Cells.Observe(func(cell *cellclient.Cell) {
 		s := newService(r.shared, cell)

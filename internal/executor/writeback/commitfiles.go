@@ -125,7 +125,11 @@ func (l *CommitState) commitSentFiles(ctx context.Context, files *pb.CommitFiles
 	classifier := l.newChangeClassifier(ctx, capture)
 	isMergeable := map[string]bool{}
 	var unchangedPaths []string // Only the mergeable ones.
+	budget := l.rules.NewWorkBudget()
 	for _, path := range sortKeys(l.sentPaths) {
+		if err := budget.Charge(path); err != nil {
+			return nil, err
+		}
 		entry, group := capture.Tree.Get(path), classifier.Classify(path).Group
 		isMergeable[path] = entry.Kind == manifest.File && group == nil && l.rules.GetMergeMode(path, request.GetMerge()) != pathrules.MergeNone
 		if !entry.Equal(l.savedTree.Get(path)) {

@@ -28,7 +28,7 @@ func (l *CommitState) Prescan(ctx context.Context, scanner *snapshot.Scanner) (_
 			return l.rules.IsExcluded(path, isDirectory) && !options.Saved.Get(path).Exists()
 		}
 	}
-	capture, err := scanner.Prescan(ctx, options)
+	capture, err := l.captureWithinBudget(ctx, scanner.Prescan, options)
 	if err != nil {
 		return nil, false, err
 	}

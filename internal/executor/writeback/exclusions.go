@@ -93,7 +93,7 @@ func (l *CommitState) Capture(ctx context.Context, mount snapshot.Capturer, opti
 		prunedKinds.Store(path, isDirectory)
 		return true
 	}
-	capture, err := mount.Capture(ctx, options)
+	capture, err := l.captureWithinBudget(ctx, mount.Capture, options)
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +113,25 @@ func (l *CommitState) Capture(ctx context.Context, mount snapshot.Capturer, opti
 	if err != nil {
 		return nil, err
 	}
-	return mount.Capture(ctx, options)
+	return l.captureWithinBudget(ctx, mount.Capture, options)
+}
+
+// captureWithinBudget calls capture, and fails if the rules are too costly for the paths that it passes to options.Exclude.
+func (l *CommitState) captureWithinBudget(
+	ctx context.Context, capture func(context.Context, snapshot.CaptureOptions) (*snapshot.Capture, error), options snapshot.CaptureOptions,
+) (*snapshot.Capture, error) {
+	budget := l.rules.NewWorkBudget()
+	if isExcluded := options.Exclude; isExcluded != nil {
+		options.Exclude = func(path string, isDirectory bool) bool {
+			return budget.Charge(path) == nil && isExcluded(path, isDirectory)
+		}
+	}
+	result, err := capture(ctx, options)
+	if err == nil && budget.GetError() != nil {
+		result.Close()
+		return nil, budget.GetError()
+	}
+	return result, err
 }
 
 // findRequiredPaths returns nil if a commit needs nothing at or below the pruned paths of capture.

@@ -27,6 +27,12 @@ func (l *CommitState) findChanges(ctx context.Context, capture *snapshot.Capture
 	l.unlistedPaths = nil
 	var indexes []manifest.Entry
 	changes := removeUnselectedIndexes(capture, changeset.ListContentChanges(l.savedTree, capture.Tree))
+	budget := l.rules.NewWorkBudget()
+	for _, listed := range changes {
+		if err := budget.Charge(listed.GetPath()); err != nil {
+			return nil, nil, err
+		}
+	}
 	changes = slices.DeleteFunc(changes, func(listed changeset.ListedChange) bool {
 		before, after := listed.GetEntries()
 		if l.proposal != nil || !gitindex.IsIndex(capture.Tree, after) { // A proposal has the stored form already.

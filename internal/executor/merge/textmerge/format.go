@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/quillfern/snapws/internal/platform/lazyregexp"
@@ -205,21 +204,6 @@ func parseYAMLDocuments(content []byte, defects defectCounts) error {
 		}
 		countDuplicatedYAMLNames(&document, map[string]bool{}, yamlDigests{}, defects)
 	}
-}
-
-// tomlLargeNumber matches the numbers that may exceed 64 bits, which the parser refuses and Python's accepts.
-var tomlLargeNumber = lazyregexp.New(`\b(0x[\da-fA-F_]{16,}|0o[0-7_]{22,}|0b[01_]{64,}|[1-9][\d_]{18,}|\d[\d_]*[eE]\+?\d[\d_]{2,})\b`)
-
-// parseTOML counts nothing, since a duplicated key is a syntax error.
-func parseTOML(content []byte, _ defectCounts) error {
-	// A match may be part of a key, so only equal matches get equal substitutes.
-	substitutes := map[string][]byte{}
-	return toml.Unmarshal(tomlLargeNumber.Get().ReplaceAllFunc(content, func(number []byte) []byte {
-		if substitutes[string(number)] == nil {
-			substitutes[string(number)] = fmt.Appendf(nil, "1%018d", len(substitutes))
-		}
-		return substitutes[string(number)]
-	}), new(map[string]any))
 }
 
 // newTableParser returns a parser that counts one defect if the rows differ in their number of fields.
