@@ -196,7 +196,7 @@ func (s *service) openCells(ctx context.Context, _ *cellclient.Cell) error {
 		imported.CellCount = uint32(openCount + 1)
 	}
 	for _, cell := range others {
-		if err := errors.Join(s.importCell(ctx, cell, imported), s.shareRevocations(ctx, cell)); err != nil {
+		if err := s.reconcileCell(ctx, cell, imported); err != nil {
 			return fmt.Errorf("cell %d: %w", cell.Index, err)
 		}
 	}
@@ -222,14 +222,29 @@ func (s *service) provisionMembers(ctx context.Context, cells []*cellclient.Cell
 	return calls.Wait()
 }
 
-// importCell first ends the cell's acceptance of assignments from other epochs, so the list that it then reads is complete.
-func (s *service) importCell(ctx context.Context, cell *cellclient.Cell, imported *pb.ImportNamespaces) error {
-	if err := setMapEpoch(ctx, cell, imported.GetMapEpoch()); err != nil {
+// reconcileCell ends the cell's acceptance of assignments from other epochs before the import, so the list that this reads is complete.
+func (s *service) reconcileCell(ctx context.Context, cell *cellclient.Cell, imported *pb.ImportNamespaces) error {
+	record, err := readCellRecord(ctx, cell)
+	if err == nil {
+		err = s.shareRevocations(ctx, cell)
+	}
+	if err == nil {
+		err = setMapEpoch(ctx, cell, record, imported.GetMapEpoch())
+	}
+	if err != nil {
 		return err
 	}
+	return s.importCell(ctx, cell, imported)
+}
+
+// importCell adds the cell's namespaces to the map. It fails if one had two cells, since the resolution changes the lists.
+func (s *service) importCell(ctx context.Context, cell *cellclient.Cell, imported *pb.ImportNamespaces) error {
 	for page, err := range cellclient.ListNamespaces(ctx, cell) {
 		if imported.Namespaces = page; err == nil && len(page) > 0 {
 			err = s.submitImport(ctx, imported)
+		}
+		if err == nil {
+			err = s.resolveDuplicates(ctx, cell, page)
 		}
 		if err != nil {
 			return err
@@ -243,13 +258,16 @@ func (s *service) submitImport(ctx context.Context, imported *pb.ImportNamespace
 	return err
 }
 
-func setMapEpoch(ctx context.Context, cell *cellclient.Cell, epoch []byte) error {
+func readCellRecord(ctx context.Context, cell *cellclient.Cell) (*pb.CellRecord, error) {
 	record, err := cellclient.Read(ctx, cell, storageAPI.GetCellRecord, &pb.GetCellRecordRequest{})
-	if err != nil {
-		return err
-	} else if int(record.GetIndex()) != cell.Index {
-		return fmt.Errorf("its addresses lead to cell %d", record.GetIndex())
+	if err == nil && int(record.GetIndex()) != cell.Index {
+		err = fmt.Errorf("its addresses lead to cell %d", record.GetIndex())
 	}
+	return record, err
+}
+
+// setMapEpoch takes the cell's record.
+func setMapEpoch(ctx context.Context, cell *cellclient.Cell, record *pb.CellRecord, epoch []byte) (err error) {
 	if record.GetIsUnreconciled() || !bytes.Equal(record.GetMapEpoch(), epoch) {
 		update := &pb.SetMapEpoch{PreviousEpoch: record.GetMapEpoch(), MapEpoch: epoch}
 		_, err = cell.Storage.Submit(ctx, &pb.Command{Operation: &pb.Command_SetMapEpoch{SetMapEpoch: update}})
@@ -257,32 +275,68 @@ func setMapEpoch(ctx context.Context, cell *cellclient.Cell, epoch []byte) error
 	return err
 }
 
-// updateCell lets a cell that has recovered from a loss accept assignments again, and shares revocations and the addresses of cell 0 with it.
-func (s *service) updateCell(ctx context.Context, cell *cellclient.Cell) error {
+// reopenCell lets a cell that has recovered from a loss accept assignments again. Its backup may have had namespaces that the map lacks.
+func (s *service) reopenCell(ctx context.Context, cell *cellclient.Cell) error {
 	epoch, err := s.replica.client.QueryClusterEpoch(ctx)
-	if err == nil {
-		err = setMapEpoch(ctx, cell, epoch)
+	if err != nil {
+		return err
 	}
+	own, err := s.GetCellRecord(ctx, nil)
+	if err != nil {
+		return err
+	}
+	record, err := readCellRecord(ctx, cell)
 	if err == nil {
 		err = s.shareRevocations(ctx, cell)
 	}
+	openCount := len(own.GetNamespaceCounts())
+	if err != nil || own.GetIsUnreconciled() || cell.Index >= openCount { // openCells does the rest.
+		return err
+	}
+	if record.GetIsUnreconciled() {
+		if err := s.importCell(ctx, cell, &pb.ImportNamespaces{MapEpoch: epoch, CellCount: uint32(openCount)}); err != nil {
+			return err
+		}
+	}
+	return setMapEpoch(ctx, cell, record, epoch)
+}
+
+// updateCell is reopenCell, and also shares the addresses of cell 0 with the cell.
+func (s *service) updateCell(ctx context.Context, cell *cellclient.Cell) error {
+	err := s.reopenCell(ctx, cell)
 	if s.announceFirstCell(ctx, cell); err != nil {
 		return fmt.Errorf("cell %d: %w", cell.Index, err)
 	}
 	return nil
 }
 
-// shareRevocations revokes in cell 0 and in cell what only the other has revoked.
+// shareRevocations revokes in cell 0 and in cell what only the other has revoked. Both then have the lower of their horizons.
 func (s *service) shareRevocations(ctx context.Context, cell *cellclient.Cell) error {
-	status, err := storageclient.Read(ctx, cell.Storage, func(ctx context.Context, api storageAPI) (*pb.GetNodeStatusResponse, error) {
-		return api.GetNodeStatus(ctx, &pb.GetNodeStatusRequest{KnownRevocationIndex: new(uint64(0))})
-	})
-	own, ownErr := s.readRevocations(0)
-	if err := errors.Join(err, ownErr); err != nil {
+	other, err := queryRevocations(ctx, cell.Storage)
+	if err != nil {
 		return err
 	}
-	names := status.GetRevokedNames()
-	return errors.Join(revokeMissing(ctx, cell.Storage.Submit, names, own.names), revokeMissing(ctx, s.replica.Submit, own.names, names))
+	own, err := queryRevocations(ctx, s.replica.client)
+	if err != nil {
+		return err
+	}
+	return errors.Join(copyRevocations(ctx, cell.Storage.Submit, other, own), copyRevocations(ctx, s.replica.Submit, own, other))
+}
+
+func queryRevocations(ctx context.Context, client *storageclient.Client) (*pb.GetNodeStatusResponse, error) {
+	return storageclient.Read(ctx, client, func(ctx context.Context, api storageAPI) (*pb.GetNodeStatusResponse, error) {
+		return api.GetNodeStatus(ctx, &pb.GetNodeStatusRequest{IsLinearizable: true, KnownRevocationIndex: new(uint64(0))})
+	})
+}
+
+// copyRevocations takes two results of queryRevocations. submit reaches the cell of target.
+func copyRevocations(ctx context.Context, submit func(context.Context, *pb.Command) (*pb.Result, error), target, source *pb.GetNodeStatusResponse) error {
+	err := revokeMissing(ctx, submit, target.GetRevokedNames(), source.GetRevokedNames())
+	if err == nil && source.GetRevocationHorizon() < target.GetRevocationHorizon() {
+		update := &pb.LowerRevocationHorizon{Horizon: source.GetRevocationHorizon(), ClusterEpoch: target.GetClusterEpoch()}
+		_, err = submit(ctx, &pb.Command{Operation: &pb.Command_LowerRevocationHorizon{LowerRevocationHorizon: update}})
+	}
+	return err
 }
 
 // spanningProcedures return what a build that knows only cell 0 would report as the whole.

@@ -14,6 +14,7 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
@@ -29,18 +30,34 @@ const (
 type revocationList struct {
 	index uint64
 	names []string
+	// horizon and isReconciled are the results of state.View.GetRevocationHorizon.
+	horizon      int64
+	isReconciled bool
 }
 
 // loadRevocations enforces the applied revocations, and then publishes them in s.revocations.
 func (s *service) loadRevocations() error {
-	loaded := s.revocations.Load()
-	knownIndex := cmp.Or(loaded, &revocationList{}).index
-	list, err := s.readRevocations(knownIndex)
-	if err == nil && list.index > knownIndex {
-		s.replica.client.GetDenylist().Add(list.names...)
-		s.revocations.CompareAndSwap(loaded, &list) // If a concurrent call published an older list, the next one replaces it.
+	s.revocationMutex.Lock()
+	defer s.revocationMutex.Unlock()
+	loaded, denylist := s.revocations.Load(), s.replica.client.GetDenylist()
+	list, err := s.readRevocations(loaded.index)
+	if err != nil {
+		return err
 	}
-	return err
+	if denylist.Add(list.names...); list.index <= loaded.index {
+		list.index, list.names = loaded.index, loaded.names
+	}
+	denylist.SetHorizon(list.horizon)
+	s.revocations.Store(&list)
+	return nil
+}
+
+// initializeRevocations enforces what the node knows without its state.
+func (s *service) initializeRevocations(revokedNames []string) {
+	horizon, denylist := format.GetFoundingTime(s.replica.client.GetMembership().GetClusterId()), s.replica.client.GetDenylist()
+	denylist.Add(revokedNames...)
+	denylist.SetHorizon(horizon)
+	s.revocations.Store(&revocationList{horizon: horizon})
 }
 
 func (s *service) watchRevocations(ctx context.Context) error {
@@ -89,7 +106,10 @@ func (s *service) recordRevocations(ctx context.Context, names []string) error {
 // readRevocations leaves out the names unless one was added after knownIndex.
 func (s *service) readRevocations(knownIndex uint64) (revocationList, error) {
 	return queryState(s.replica, func(view *state.View) (list revocationList, err error) {
-		list.index, list.names, err = view.ListRevokedNames(s.replica.GetMembership().GetClusterId(), knownIndex)
+		clusterID := cmp.Or(s.replica.GetMembership(), s.replica.client.GetMembership()).GetClusterId()
+		if list.horizon, list.isReconciled, err = view.GetRevocationHorizon(clusterID); err == nil {
+			list.index, list.names, err = view.ListRevokedNames(clusterID, knownIndex)
+		}
 		return list, err
 	})
 }
@@ -111,6 +131,10 @@ func (s *service) refuseRevoked(next http.Handler) http.Handler {
 			next.ServeHTTP(writer, request)
 		case transport.IsRelayed(request) && denylist.Check(peer) != nil: // Its sender would take permission_denied for its own.
 			transport.WriteError(writer, request, apierror.New(apierror.Unavailable, "the relay %q was removed from the cluster", peer.Name))
+		case denylist.IsBeforeHorizon(peer) && (!isLoaded.Load() || !s.revocations.Load().isReconciled):
+			writer.Header().Set("Connection", "close") // Only a new connection presents a renewed certificate.
+			transport.WriteError(writer, request, apierror.New(apierror.Unavailable,
+				"storage node %q may lack a revocation of %q until it has heard from every cell: wait, or renew that certificate", s.self.Name, peer.Name))
 		case peer.Role == identity.Storage && denylist.Check(peer) != nil:
 			formerMembers.ServeHTTP(writer, request)
 		default:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,6 +59,8 @@ type service struct {
 	changes               changeNotifier
 	clock                 clockSource
 	revocations           atomic.Pointer[revocationList]
+	// revocationMutex serializes the writers of revocations.
+	revocationMutex sync.Mutex
 	// manifestStreamSlots bounds the whole manifests being sent, and manifestScanSlots those whose readers keep up.
 	manifestStreamSlots *streamSlots
 	manifestScanSlots   *semaphore.Weighted
@@ -153,6 +156,8 @@ func (s *service) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRe
 	if request.GetIsLinearizable() {
 		if err := s.replica.waitForRead(ctx, 0); err != nil {
 			return nil, err
+		} else if request.KnownRevocationIndex != nil && s.loadRevocations() != nil {
+			return nil, apierror.New(apierror.Unavailable, "storage node %q cannot read the revocations", s.self.Name)
 		}
 	} else if leaderID := request.GetKnownLeaderId(); leaderID != 0 {
 		ctx, cancel := context.WithTimeout(ctx, storageclient.LongPollPeriod)
@@ -192,10 +197,10 @@ func (s *service) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRe
 	if response.IsSoleInstance = isSoleInstance; request.GetKnownMembershipIndex() != 0 && status.IsRecovered {
 		response.PurgeCounter = state.NewPurgeCounter(global)
 	}
-	if revocations := s.revocations.Load(); revocations != nil {
-		if response.RevocationIndex = revocations.index; request.KnownRevocationIndex != nil && request.GetKnownRevocationIndex() < revocations.index {
-			response.RevokedNames = revocations.names
-		}
+	revocations := s.revocations.Load()
+	response.RevocationIndex, response.RevocationHorizon = revocations.index, revocations.horizon
+	if request.KnownRevocationIndex != nil && request.GetKnownRevocationIndex() < revocations.index {
+		response.RevokedNames = revocations.names
 	}
 	return response, nil
 }

@@ -85,7 +85,6 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	client.GetDenylist().Add(revokedNames...)
 	members := client.GetMembership().GetMembers()
 	index := slices.IndexFunc(members, func(member *pb.Member) bool { return member.GetName() == self.Name })
 	if index < 0 || self.Role != identity.Storage {
@@ -136,6 +135,7 @@ func Run(ctx context.Context, config Config) error {
 		return errors.Join(err, group.Wait())
 	}
 	api := newService(config, self, local, packs, httpClient)
+	api.initializeRevocations(revokedNames)
 	if cells.GetHome().Index == 0 {
 		api.cells = cells
 	}

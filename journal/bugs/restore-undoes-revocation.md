@@ -1,6 +1,6 @@
 # A restore under the same CA undid revocations
 
-**Status.** Fixed for a restore. For [certificates of another issuer](override-undoes-a-revocation.md), the operator still repeats revocations.
+**Status.** Fixed. [Certificates of another issuer](override-undoes-a-revocation.md) have a fix of their own.
 
 **Found by** an independent tester (a model).
 

@@ -82,9 +82,11 @@ type CellRecord struct {
 	// Only in cell 0. It has the number of namespaces of each open cell, by index.
 	NamespaceCounts []uint64 `protobuf:"varint,3,rep,packed,name=namespace_counts,json=namespaceCounts,proto3" json:"namespace_counts,omitempty"`
 	// Only in the other cells. The cluster epoch of cell 0 whose assignments they accept.
-	MapEpoch      []byte `protobuf:"bytes,4,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MapEpoch []byte `protobuf:"bytes,4,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	// Since version 5. The lowest LowerRevocationHorizon.horizon since the cell was founded or restored.
+	RevocationHorizon *int64 `protobuf:"varint,5,opt,name=revocation_horizon,json=revocationHorizon,proto3,oneof" json:"revocation_horizon,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CellRecord) Reset() {
@@ -143,6 +145,13 @@ func (x *CellRecord) GetMapEpoch() []byte {
 		return x.MapEpoch
 	}
 	return nil
+}
+
+func (x *CellRecord) GetRevocationHorizon() int64 {
+	if x != nil && x.RevocationHorizon != nil {
+		return *x.RevocationHorizon
+	}
+	return 0
 }
 
 // A command of cell 0. It returns the namespace's entry, and first adds one if there is none. Idempotent.
@@ -378,6 +387,114 @@ func (x *ImportNamespaces) GetIsLast() bool {
 	return false
 }
 
+// Since version 5. The cell has got the revocations of another one, whose GetNodeStatusResponse.revocation_horizon this is. Idempotent.
+type LowerRevocationHorizon struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Horizon int64                  `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// It is refused with conflict in another cluster epoch, whose state may lack those revocations.
+	ClusterEpoch  []byte `protobuf:"bytes,2,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LowerRevocationHorizon) Reset() {
+	*x = LowerRevocationHorizon{}
+	mi := &file_cell_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LowerRevocationHorizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LowerRevocationHorizon) ProtoMessage() {}
+
+func (x *LowerRevocationHorizon) ProtoReflect() protoreflect.Message {
+	mi := &file_cell_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LowerRevocationHorizon.ProtoReflect.Descriptor instead.
+func (*LowerRevocationHorizon) Descriptor() ([]byte, []int) {
+	return file_cell_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LowerRevocationHorizon) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *LowerRevocationHorizon) GetClusterEpoch() []byte {
+	if x != nil {
+		return x.ClusterEpoch
+	}
+	return nil
+}
+
+// Since version 5. Gives up a namespace that another cell has too, and renames its workspaces. Repeat it while the result is in_progress.
+type YieldNamespace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The cell that keeps the namespace.
+	OwnerCell     uint32 `protobuf:"varint,2,opt,name=owner_cell,json=ownerCell,proto3" json:"owner_cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *YieldNamespace) Reset() {
+	*x = YieldNamespace{}
+	mi := &file_cell_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *YieldNamespace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*YieldNamespace) ProtoMessage() {}
+
+func (x *YieldNamespace) ProtoReflect() protoreflect.Message {
+	mi := &file_cell_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use YieldNamespace.ProtoReflect.Descriptor instead.
+func (*YieldNamespace) Descriptor() ([]byte, []int) {
+	return file_cell_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *YieldNamespace) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *YieldNamespace) GetOwnerCell() uint32 {
+	if x != nil {
+		return x.OwnerCell
+	}
+	return 0
+}
+
 type FindNamespaceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -387,7 +504,7 @@ type FindNamespaceRequest struct {
 
 func (x *FindNamespaceRequest) Reset() {
 	*x = FindNamespaceRequest{}
-	mi := &file_cell_proto_msgTypes[6]
+	mi := &file_cell_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +516,7 @@ func (x *FindNamespaceRequest) String() string {
 func (*FindNamespaceRequest) ProtoMessage() {}
 
 func (x *FindNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[6]
+	mi := &file_cell_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +529,7 @@ func (x *FindNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*FindNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{6}
+	return file_cell_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FindNamespaceRequest) GetName() string {
@@ -432,7 +549,7 @@ type FindNamespaceResponse struct {
 
 func (x *FindNamespaceResponse) Reset() {
 	*x = FindNamespaceResponse{}
-	mi := &file_cell_proto_msgTypes[7]
+	mi := &file_cell_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +561,7 @@ func (x *FindNamespaceResponse) String() string {
 func (*FindNamespaceResponse) ProtoMessage() {}
 
 func (x *FindNamespaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[7]
+	mi := &file_cell_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +574,7 @@ func (x *FindNamespaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*FindNamespaceResponse) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{7}
+	return file_cell_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FindNamespaceResponse) GetNamespace() *Namespace {
@@ -477,7 +594,7 @@ type ListNamespacesRequest struct {
 
 func (x *ListNamespacesRequest) Reset() {
 	*x = ListNamespacesRequest{}
-	mi := &file_cell_proto_msgTypes[8]
+	mi := &file_cell_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +606,7 @@ func (x *ListNamespacesRequest) String() string {
 func (*ListNamespacesRequest) ProtoMessage() {}
 
 func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[8]
+	mi := &file_cell_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +619,7 @@ func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{8}
+	return file_cell_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListNamespacesRequest) GetAfter() string {
@@ -522,7 +639,7 @@ type ListNamespacesResponse struct {
 
 func (x *ListNamespacesResponse) Reset() {
 	*x = ListNamespacesResponse{}
-	mi := &file_cell_proto_msgTypes[9]
+	mi := &file_cell_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +651,7 @@ func (x *ListNamespacesResponse) String() string {
 func (*ListNamespacesResponse) ProtoMessage() {}
 
 func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[9]
+	mi := &file_cell_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +664,7 @@ func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{9}
+	return file_cell_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListNamespacesResponse) GetNamespaces() []*Namespace {
@@ -575,7 +692,7 @@ type CreateNamespaceRequest struct {
 
 func (x *CreateNamespaceRequest) Reset() {
 	*x = CreateNamespaceRequest{}
-	mi := &file_cell_proto_msgTypes[10]
+	mi := &file_cell_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +704,7 @@ func (x *CreateNamespaceRequest) String() string {
 func (*CreateNamespaceRequest) ProtoMessage() {}
 
 func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[10]
+	mi := &file_cell_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +717,7 @@ func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{10}
+	return file_cell_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateNamespaceRequest) GetName() string {
@@ -625,7 +742,7 @@ type GetCellRecordRequest struct {
 
 func (x *GetCellRecordRequest) Reset() {
 	*x = GetCellRecordRequest{}
-	mi := &file_cell_proto_msgTypes[11]
+	mi := &file_cell_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +754,7 @@ func (x *GetCellRecordRequest) String() string {
 func (*GetCellRecordRequest) ProtoMessage() {}
 
 func (x *GetCellRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[11]
+	mi := &file_cell_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +767,7 @@ func (x *GetCellRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCellRecordRequest.ProtoReflect.Descriptor instead.
 func (*GetCellRecordRequest) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{11}
+	return file_cell_proto_rawDescGZIP(), []int{13}
 }
 
 type ListCellsRequest struct {
@@ -661,7 +778,7 @@ type ListCellsRequest struct {
 
 func (x *ListCellsRequest) Reset() {
 	*x = ListCellsRequest{}
-	mi := &file_cell_proto_msgTypes[12]
+	mi := &file_cell_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +790,7 @@ func (x *ListCellsRequest) String() string {
 func (*ListCellsRequest) ProtoMessage() {}
 
 func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[12]
+	mi := &file_cell_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +803,7 @@ func (x *ListCellsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsRequest.ProtoReflect.Descriptor instead.
 func (*ListCellsRequest) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{12}
+	return file_cell_proto_rawDescGZIP(), []int{14}
 }
 
 type ListCellsResponse struct {
@@ -701,7 +818,7 @@ type ListCellsResponse struct {
 
 func (x *ListCellsResponse) Reset() {
 	*x = ListCellsResponse{}
-	mi := &file_cell_proto_msgTypes[13]
+	mi := &file_cell_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +830,7 @@ func (x *ListCellsResponse) String() string {
 func (*ListCellsResponse) ProtoMessage() {}
 
 func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[13]
+	mi := &file_cell_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +843,7 @@ func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
 func (*ListCellsResponse) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{13}
+	return file_cell_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListCellsResponse) GetCells() []*Membership {
@@ -751,7 +868,7 @@ type AddCellResponse struct {
 
 func (x *AddCellResponse) Reset() {
 	*x = AddCellResponse{}
-	mi := &file_cell_proto_msgTypes[14]
+	mi := &file_cell_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +880,7 @@ func (x *AddCellResponse) String() string {
 func (*AddCellResponse) ProtoMessage() {}
 
 func (x *AddCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[14]
+	mi := &file_cell_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +893,7 @@ func (x *AddCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCellResponse.ProtoReflect.Descriptor instead.
 func (*AddCellResponse) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{14}
+	return file_cell_proto_rawDescGZIP(), []int{16}
 }
 
 var File_cell_proto protoreflect.FileDescriptor
@@ -787,13 +904,15 @@ const file_cell_proto_rawDesc = "" +
 	"cell.proto\x12\tsnapws.v1\x1a\rcluster.proto\"3\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04cell\x18\x02 \x01(\rR\x04cell\"\x93\x01\n" +
+	"\x04cell\x18\x02 \x01(\rR\x04cell\"\xde\x01\n" +
 	"\n" +
 	"CellRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12'\n" +
 	"\x0fis_unreconciled\x18\x02 \x01(\bR\x0eisUnreconciled\x12)\n" +
 	"\x10namespace_counts\x18\x03 \x03(\x04R\x0fnamespaceCounts\x12\x1b\n" +
-	"\tmap_epoch\x18\x04 \x01(\fR\bmapEpoch\"G\n" +
+	"\tmap_epoch\x18\x04 \x01(\fR\bmapEpoch\x122\n" +
+	"\x12revocation_horizon\x18\x05 \x01(\x03H\x00R\x11revocationHorizon\x88\x01\x01B\x15\n" +
+	"\x13_revocation_horizon\"G\n" +
 	"\x0fAssignNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\x04cell\x18\x02 \x01(\rH\x00R\x04cell\x88\x01\x01B\a\n" +
@@ -811,7 +930,14 @@ const file_cell_proto_rawDesc = "" +
 	"namespaces\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x03 \x01(\rR\tcellCount\x12\x17\n" +
-	"\ais_last\x18\x04 \x01(\bR\x06isLast\"*\n" +
+	"\ais_last\x18\x04 \x01(\bR\x06isLast\"W\n" +
+	"\x16LowerRevocationHorizon\x12\x18\n" +
+	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12#\n" +
+	"\rcluster_epoch\x18\x02 \x01(\fR\fclusterEpoch\"C\n" +
+	"\x0eYieldNamespace\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"owner_cell\x18\x02 \x01(\rR\townerCell\"*\n" +
 	"\x14FindNamespaceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"K\n" +
 	"\x15FindNamespaceResponse\x122\n" +
@@ -847,7 +973,7 @@ func file_cell_proto_rawDescGZIP() []byte {
 	return file_cell_proto_rawDescData
 }
 
-var file_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_cell_proto_goTypes = []any{
 	(*Namespace)(nil),              // 0: snapws.v1.Namespace
 	(*CellRecord)(nil),             // 1: snapws.v1.CellRecord
@@ -855,22 +981,24 @@ var file_cell_proto_goTypes = []any{
 	(*ClaimNamespace)(nil),         // 3: snapws.v1.ClaimNamespace
 	(*SetMapEpoch)(nil),            // 4: snapws.v1.SetMapEpoch
 	(*ImportNamespaces)(nil),       // 5: snapws.v1.ImportNamespaces
-	(*FindNamespaceRequest)(nil),   // 6: snapws.v1.FindNamespaceRequest
-	(*FindNamespaceResponse)(nil),  // 7: snapws.v1.FindNamespaceResponse
-	(*ListNamespacesRequest)(nil),  // 8: snapws.v1.ListNamespacesRequest
-	(*ListNamespacesResponse)(nil), // 9: snapws.v1.ListNamespacesResponse
-	(*CreateNamespaceRequest)(nil), // 10: snapws.v1.CreateNamespaceRequest
-	(*GetCellRecordRequest)(nil),   // 11: snapws.v1.GetCellRecordRequest
-	(*ListCellsRequest)(nil),       // 12: snapws.v1.ListCellsRequest
-	(*ListCellsResponse)(nil),      // 13: snapws.v1.ListCellsResponse
-	(*AddCellResponse)(nil),        // 14: snapws.v1.AddCellResponse
-	(*Membership)(nil),             // 15: snapws.v1.Membership
+	(*LowerRevocationHorizon)(nil), // 6: snapws.v1.LowerRevocationHorizon
+	(*YieldNamespace)(nil),         // 7: snapws.v1.YieldNamespace
+	(*FindNamespaceRequest)(nil),   // 8: snapws.v1.FindNamespaceRequest
+	(*FindNamespaceResponse)(nil),  // 9: snapws.v1.FindNamespaceResponse
+	(*ListNamespacesRequest)(nil),  // 10: snapws.v1.ListNamespacesRequest
+	(*ListNamespacesResponse)(nil), // 11: snapws.v1.ListNamespacesResponse
+	(*CreateNamespaceRequest)(nil), // 12: snapws.v1.CreateNamespaceRequest
+	(*GetCellRecordRequest)(nil),   // 13: snapws.v1.GetCellRecordRequest
+	(*ListCellsRequest)(nil),       // 14: snapws.v1.ListCellsRequest
+	(*ListCellsResponse)(nil),      // 15: snapws.v1.ListCellsResponse
+	(*AddCellResponse)(nil),        // 16: snapws.v1.AddCellResponse
+	(*Membership)(nil),             // 17: snapws.v1.Membership
 }
 var file_cell_proto_depIdxs = []int32{
 	0,  // 0: snapws.v1.ImportNamespaces.namespaces:type_name -> snapws.v1.Namespace
 	0,  // 1: snapws.v1.FindNamespaceResponse.namespace:type_name -> snapws.v1.Namespace
 	0,  // 2: snapws.v1.ListNamespacesResponse.namespaces:type_name -> snapws.v1.Namespace
-	15, // 3: snapws.v1.ListCellsResponse.cells:type_name -> snapws.v1.Membership
+	17, // 3: snapws.v1.ListCellsResponse.cells:type_name -> snapws.v1.Membership
 	4,  // [4:4] is the sub-list for method output_type
 	4,  // [4:4] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
@@ -884,15 +1012,16 @@ func file_cell_proto_init() {
 		return
 	}
 	file_cluster_proto_init()
+	file_cell_proto_msgTypes[1].OneofWrappers = []any{}
 	file_cell_proto_msgTypes[2].OneofWrappers = []any{}
-	file_cell_proto_msgTypes[10].OneofWrappers = []any{}
+	file_cell_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cell_proto_rawDesc), len(file_cell_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -156,6 +156,8 @@ type Command struct {
 	//	*Command_ConfirmExecutors
 	//	*Command_SetMapEpoch
 	//	*Command_ImportNamespaces
+	//	*Command_LowerRevocationHorizon
+	//	*Command_YieldNamespace
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -603,6 +605,24 @@ func (x *Command) GetImportNamespaces() *ImportNamespaces {
 	return nil
 }
 
+func (x *Command) GetLowerRevocationHorizon() *LowerRevocationHorizon {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_LowerRevocationHorizon); ok {
+			return x.LowerRevocationHorizon
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetYieldNamespace() *YieldNamespace {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_YieldNamespace); ok {
+			return x.YieldNamespace
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -760,6 +780,14 @@ type Command_ImportNamespaces struct {
 	ImportNamespaces *ImportNamespaces `protobuf:"bytes,141,opt,name=import_namespaces,json=importNamespaces,proto3,oneof"`
 }
 
+type Command_LowerRevocationHorizon struct {
+	LowerRevocationHorizon *LowerRevocationHorizon `protobuf:"bytes,142,opt,name=lower_revocation_horizon,json=lowerRevocationHorizon,proto3,oneof"`
+}
+
+type Command_YieldNamespace struct {
+	YieldNamespace *YieldNamespace `protobuf:"bytes,143,opt,name=yield_namespace,json=yieldNamespace,proto3,oneof"`
+}
+
 func (*Command_OpenMount) isCommand_Operation() {}
 
 func (*Command_CloseMounts) isCommand_Operation() {}
@@ -835,6 +863,10 @@ func (*Command_ConfirmExecutors) isCommand_Operation() {}
 func (*Command_SetMapEpoch) isCommand_Operation() {}
 
 func (*Command_ImportNamespaces) isCommand_Operation() {}
+
+func (*Command_LowerRevocationHorizon) isCommand_Operation() {}
+
+func (*Command_YieldNamespace) isCommand_Operation() {}
 
 // Since version 3. Tells later leaders that a rerun may hold a reservation in this workspace.
 type MarkReserved struct {
@@ -3450,7 +3482,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\tsnapws.v1\x1a\x0eancestry.proto\x1a\n" +
-	"cell.proto\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vquota.proto\x1a\vrules.proto\x1a\vstate.proto\x1a\vusage.proto\"\xea\x16\n" +
+	"cell.proto\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vquota.proto\x1a\vrules.proto\x1a\vstate.proto\x1a\vusage.proto\"\x91\x18\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12!\n" +
@@ -3507,7 +3539,9 @@ const file_command_proto_rawDesc = "" +
 	"\x0fdeclare_origins\x18\x82\x01 \x01(\v2\x19.snapws.v1.DeclareOriginsH\x00R\x0edeclareOrigins\x12K\n" +
 	"\x11confirm_executors\x18\x83\x01 \x01(\v2\x1b.snapws.v1.ConfirmExecutorsH\x00R\x10confirmExecutors\x12=\n" +
 	"\rset_map_epoch\x18\x8c\x01 \x01(\v2\x16.snapws.v1.SetMapEpochH\x00R\vsetMapEpoch\x12K\n" +
-	"\x11import_namespaces\x18\x8d\x01 \x01(\v2\x1b.snapws.v1.ImportNamespacesH\x00R\x10importNamespacesB\v\n" +
+	"\x11import_namespaces\x18\x8d\x01 \x01(\v2\x1b.snapws.v1.ImportNamespacesH\x00R\x10importNamespaces\x12^\n" +
+	"\x18lower_revocation_horizon\x18\x8e\x01 \x01(\v2!.snapws.v1.LowerRevocationHorizonH\x00R\x16lowerRevocationHorizon\x12E\n" +
+	"\x0fyield_namespace\x18\x8f\x01 \x01(\v2\x19.snapws.v1.YieldNamespaceH\x00R\x0eyieldNamespaceB\v\n" +
 	"\toperation\"1\n" +
 	"\fMarkReserved\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\"\xaf\x06\n" +
@@ -3827,22 +3861,24 @@ var file_command_proto_goTypes = []any{
 	(*ConfirmExecutors)(nil),           // 46: snapws.v1.ConfirmExecutors
 	(*SetMapEpoch)(nil),                // 47: snapws.v1.SetMapEpoch
 	(*ImportNamespaces)(nil),           // 48: snapws.v1.ImportNamespaces
-	(*WorkspaceInfo)(nil),              // 49: snapws.v1.WorkspaceInfo
-	(*GenerationInfo)(nil),             // 50: snapws.v1.GenerationInfo
-	(*SkippedReport)(nil),              // 51: snapws.v1.SkippedReport
-	(*Omissions)(nil),                  // 52: snapws.v1.Omissions
-	(*CheckpointInfo)(nil),             // 53: snapws.v1.CheckpointInfo
-	(*Quota)(nil),                      // 54: snapws.v1.Quota
-	(*Namespace)(nil),                  // 55: snapws.v1.Namespace
-	(*ErasureProgress)(nil),            // 56: snapws.v1.ErasureProgress
-	(*Entry)(nil),                      // 57: snapws.v1.Entry
-	(*InlineChunk)(nil),                // 58: snapws.v1.InlineChunk
-	(*Pack)(nil),                       // 59: snapws.v1.Pack
-	(*CreationSource)(nil),             // 60: snapws.v1.CreationSource
-	(*PathRules)(nil),                  // 61: snapws.v1.PathRules
-	(*RuleKinds)(nil),                  // 62: snapws.v1.RuleKinds
-	(*MemberSettings)(nil),             // 63: snapws.v1.MemberSettings
-	(*CompactionDebt)(nil),             // 64: snapws.v1.CompactionDebt
+	(*LowerRevocationHorizon)(nil),     // 49: snapws.v1.LowerRevocationHorizon
+	(*YieldNamespace)(nil),             // 50: snapws.v1.YieldNamespace
+	(*WorkspaceInfo)(nil),              // 51: snapws.v1.WorkspaceInfo
+	(*GenerationInfo)(nil),             // 52: snapws.v1.GenerationInfo
+	(*SkippedReport)(nil),              // 53: snapws.v1.SkippedReport
+	(*Omissions)(nil),                  // 54: snapws.v1.Omissions
+	(*CheckpointInfo)(nil),             // 55: snapws.v1.CheckpointInfo
+	(*Quota)(nil),                      // 56: snapws.v1.Quota
+	(*Namespace)(nil),                  // 57: snapws.v1.Namespace
+	(*ErasureProgress)(nil),            // 58: snapws.v1.ErasureProgress
+	(*Entry)(nil),                      // 59: snapws.v1.Entry
+	(*InlineChunk)(nil),                // 60: snapws.v1.InlineChunk
+	(*Pack)(nil),                       // 61: snapws.v1.Pack
+	(*CreationSource)(nil),             // 62: snapws.v1.CreationSource
+	(*PathRules)(nil),                  // 63: snapws.v1.PathRules
+	(*RuleKinds)(nil),                  // 64: snapws.v1.RuleKinds
+	(*MemberSettings)(nil),             // 65: snapws.v1.MemberSettings
+	(*CompactionDebt)(nil),             // 66: snapws.v1.CompactionDebt
 }
 var file_command_proto_depIdxs = []int32{
 	34, // 0: snapws.v1.Command.rejection:type_name -> snapws.v1.Error
@@ -3884,46 +3920,48 @@ var file_command_proto_depIdxs = []int32{
 	46, // 36: snapws.v1.Command.confirm_executors:type_name -> snapws.v1.ConfirmExecutors
 	47, // 37: snapws.v1.Command.set_map_epoch:type_name -> snapws.v1.SetMapEpoch
 	48, // 38: snapws.v1.Command.import_namespaces:type_name -> snapws.v1.ImportNamespaces
-	34, // 39: snapws.v1.Result.error:type_name -> snapws.v1.Error
-	49, // 40: snapws.v1.Result.workspace:type_name -> snapws.v1.WorkspaceInfo
-	50, // 41: snapws.v1.Result.generation:type_name -> snapws.v1.GenerationInfo
-	51, // 42: snapws.v1.Result.skipped_report:type_name -> snapws.v1.SkippedReport
-	52, // 43: snapws.v1.Result.omissions:type_name -> snapws.v1.Omissions
-	53, // 44: snapws.v1.Result.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	54, // 45: snapws.v1.Result.quota:type_name -> snapws.v1.Quota
-	55, // 46: snapws.v1.Result.namespace:type_name -> snapws.v1.Namespace
-	33, // 47: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
-	56, // 48: snapws.v1.RenewSession.erasure:type_name -> snapws.v1.ErasureProgress
-	57, // 49: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
-	11, // 50: snapws.v1.Change.sources:type_name -> snapws.v1.Source
-	0,  // 51: snapws.v1.Change.role:type_name -> snapws.v1.ChangeRole
-	57, // 52: snapws.v1.Change.expected:type_name -> snapws.v1.Entry
-	12, // 53: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
-	58, // 54: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
-	59, // 55: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
-	13, // 56: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
-	60, // 57: snapws.v1.StageDelta.source:type_name -> snapws.v1.CreationSource
-	13, // 58: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
-	17, // 59: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
-	14, // 60: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
-	19, // 61: snapws.v1.Commit.fork_merge:type_name -> snapws.v1.ForkMerge
-	51, // 62: snapws.v1.Commit.skipped_report:type_name -> snapws.v1.SkippedReport
-	17, // 63: snapws.v1.CreateCheckpoint.payload:type_name -> snapws.v1.Payload
-	17, // 64: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
-	61, // 65: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
-	60, // 66: snapws.v1.CreateWorkspace.source:type_name -> snapws.v1.CreationSource
-	51, // 67: snapws.v1.CreateWorkspace.skipped_report:type_name -> snapws.v1.SkippedReport
-	61, // 68: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
-	62, // 69: snapws.v1.SetRules.kept_kinds:type_name -> snapws.v1.RuleKinds
-	63, // 70: snapws.v1.Tick.member_settings:type_name -> snapws.v1.MemberSettings
-	59, // 71: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
-	59, // 72: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
-	64, // 73: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	49, // 39: snapws.v1.Command.lower_revocation_horizon:type_name -> snapws.v1.LowerRevocationHorizon
+	50, // 40: snapws.v1.Command.yield_namespace:type_name -> snapws.v1.YieldNamespace
+	34, // 41: snapws.v1.Result.error:type_name -> snapws.v1.Error
+	51, // 42: snapws.v1.Result.workspace:type_name -> snapws.v1.WorkspaceInfo
+	52, // 43: snapws.v1.Result.generation:type_name -> snapws.v1.GenerationInfo
+	53, // 44: snapws.v1.Result.skipped_report:type_name -> snapws.v1.SkippedReport
+	54, // 45: snapws.v1.Result.omissions:type_name -> snapws.v1.Omissions
+	55, // 46: snapws.v1.Result.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	56, // 47: snapws.v1.Result.quota:type_name -> snapws.v1.Quota
+	57, // 48: snapws.v1.Result.namespace:type_name -> snapws.v1.Namespace
+	33, // 49: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
+	58, // 50: snapws.v1.RenewSession.erasure:type_name -> snapws.v1.ErasureProgress
+	59, // 51: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
+	11, // 52: snapws.v1.Change.sources:type_name -> snapws.v1.Source
+	0,  // 53: snapws.v1.Change.role:type_name -> snapws.v1.ChangeRole
+	59, // 54: snapws.v1.Change.expected:type_name -> snapws.v1.Entry
+	12, // 55: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
+	60, // 56: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
+	61, // 57: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
+	13, // 58: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
+	62, // 59: snapws.v1.StageDelta.source:type_name -> snapws.v1.CreationSource
+	13, // 60: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
+	17, // 61: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
+	14, // 62: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
+	19, // 63: snapws.v1.Commit.fork_merge:type_name -> snapws.v1.ForkMerge
+	53, // 64: snapws.v1.Commit.skipped_report:type_name -> snapws.v1.SkippedReport
+	17, // 65: snapws.v1.CreateCheckpoint.payload:type_name -> snapws.v1.Payload
+	17, // 66: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
+	63, // 67: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
+	62, // 68: snapws.v1.CreateWorkspace.source:type_name -> snapws.v1.CreationSource
+	53, // 69: snapws.v1.CreateWorkspace.skipped_report:type_name -> snapws.v1.SkippedReport
+	63, // 70: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
+	64, // 71: snapws.v1.SetRules.kept_kinds:type_name -> snapws.v1.RuleKinds
+	65, // 72: snapws.v1.Tick.member_settings:type_name -> snapws.v1.MemberSettings
+	61, // 73: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
+	61, // 74: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
+	66, // 75: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3980,6 +4018,8 @@ func file_command_proto_init() {
 		(*Command_ConfirmExecutors)(nil),
 		(*Command_SetMapEpoch)(nil),
 		(*Command_ImportNamespaces)(nil),
+		(*Command_LowerRevocationHorizon)(nil),
+		(*Command_YieldNamespace)(nil),
 	}
 	file_command_proto_msgTypes[17].OneofWrappers = []any{}
 	file_command_proto_msgTypes[31].OneofWrappers = []any{}

@@ -737,10 +737,12 @@ type WorkspaceRecord struct {
 	// Since version 4.
 	InlineAge InlineAge `protobuf:"varint,91,opt,name=inline_age,json=inlineAge,proto3,enum=snapws.v1.InlineAge" json:"inline_age,omitempty"`
 	// Since version 5. The sizes of the labels when they last changed, and of the rules. Quotas count them.
-	LabelBytes    int64 `protobuf:"varint,120,opt,name=label_bytes,json=labelBytes,proto3" json:"label_bytes,omitempty"`
-	RuleBytes     int64 `protobuf:"varint,121,opt,name=rule_bytes,json=ruleBytes,proto3" json:"rule_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LabelBytes int64 `protobuf:"varint,120,opt,name=label_bytes,json=labelBytes,proto3" json:"label_bytes,omitempty"`
+	RuleBytes  int64 `protobuf:"varint,121,opt,name=rule_bytes,json=ruleBytes,proto3" json:"rule_bytes,omitempty"`
+	// Since version 5. The log index of the YieldNamespace that renamed it. Earlier mounts cannot commit.
+	DisplacedIndex uint64 `protobuf:"varint,122,opt,name=displaced_index,json=displacedIndex,proto3" json:"displaced_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WorkspaceRecord) Reset() {
@@ -1056,6 +1058,13 @@ func (x *WorkspaceRecord) GetLabelBytes() int64 {
 func (x *WorkspaceRecord) GetRuleBytes() int64 {
 	if x != nil {
 		return x.RuleBytes
+	}
+	return 0
+}
+
+func (x *WorkspaceRecord) GetDisplacedIndex() uint64 {
+	if x != nil {
+		return x.DisplacedIndex
 	}
 	return 0
 }
@@ -2671,7 +2680,7 @@ const file_state_proto_rawDesc = "" +
 	"\trow_count\x18\x03 \x01(\x03R\browCount\"8\n" +
 	"\x0eStageReference\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xb8\r\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xe1\r\n" +
 	"\x0fWorkspaceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -2725,7 +2734,8 @@ const file_state_proto_rawDesc = "" +
 	"\vlabel_bytes\x18x \x01(\x03R\n" +
 	"labelBytes\x12\x1d\n" +
 	"\n" +
-	"rule_bytes\x18y \x01(\x03R\truleBytesB\x10\n" +
+	"rule_bytes\x18y \x01(\x03R\truleBytes\x12'\n" +
+	"\x0fdisplaced_index\x18z \x01(\x04R\x0edisplacedIndexB\x10\n" +
 	"\x0e_garbage_clockB\x0f\n" +
 	"\r_queued_clock\"\x86\x01\n" +
 	"\fLabelsRecord\x12;\n" +

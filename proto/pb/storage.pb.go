@@ -2305,7 +2305,9 @@ type GetNodeStatusResponse struct {
 	// The log index of the last revocation that this node enforces.
 	RevocationIndex uint64   `protobuf:"varint,9,opt,name=revocation_index,json=revocationIndex,proto3" json:"revocation_index,omitempty"`
 	RevokedNames    []string `protobuf:"bytes,10,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
-	Padding         []byte   `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
+	// The Unix time in seconds up to which this cell may lack revocations, or 0. It refuses an executor that another issuer certified until then.
+	RevocationHorizon int64  `protobuf:"varint,12,opt,name=revocation_horizon,json=revocationHorizon,proto3" json:"revocation_horizon,omitempty"`
+	Padding           []byte `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
 	// Since version 2. This node's wall clock.
 	TimeNs int64 `protobuf:"varint,30,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// The finish_index of the last purge that this node has erased from its files.
@@ -2436,6 +2438,13 @@ func (x *GetNodeStatusResponse) GetRevokedNames() []string {
 		return x.RevokedNames
 	}
 	return nil
+}
+
+func (x *GetNodeStatusResponse) GetRevocationHorizon() int64 {
+	if x != nil {
+		return x.RevocationHorizon
+	}
+	return 0
 }
 
 func (x *GetNodeStatusResponse) GetPadding() []byte {
@@ -3191,7 +3200,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x11known_fence_index\x18\x05 \x01(\x04R\x0fknownFenceIndex\x12'\n" +
 	"\x0fis_linearizable\x18\x06 \x01(\bR\x0eisLinearizable\x12\x1a\n" +
 	"\binstance\x18\a \x01(\tR\binstanceB\x19\n" +
-	"\x17_known_revocation_index\"\xef\a\n" +
+	"\x17_known_revocation_index\"\x9e\b\n" +
 	"\x15GetNodeStatusResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.snapws.v1.NodeStatusR\x04node\x125\n" +
 	"\n" +
@@ -3205,7 +3214,8 @@ const file_storage_proto_rawDesc = "" +
 	"\bsettings\x18\b \x01(\v2\x19.snapws.v1.MemberSettingsR\bsettings\x12)\n" +
 	"\x10revocation_index\x18\t \x01(\x04R\x0frevocationIndex\x12#\n" +
 	"\rrevoked_names\x18\n" +
-	" \x03(\tR\frevokedNames\x12\x18\n" +
+	" \x03(\tR\frevokedNames\x12-\n" +
+	"\x12revocation_horizon\x18\f \x01(\x03R\x11revocationHorizon\x12\x18\n" +
 	"\apadding\x18\v \x01(\fR\apadding\x12\x17\n" +
 	"\atime_ns\x18\x1e \x01(\x03R\x06timeNs\x12!\n" +
 	"\ferased_index\x18\x14 \x01(\x04R\verasedIndex\x12$\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -224,4 +225,40 @@ func TestOtherCellLearnsTheAddressesOfARestoredCellZero(t *testing.T) {
 		return membership.GetMembers()[0].GetAddress() == restored.Address
 	})
 	f.runJSON(0, nil, "backup", "create", f.NewDirectory(), "--identity-dir", directory)
+}
+
+// Both cells lose the namespaces, and a backup brings them back. The map then has one in another cell, and lacks the other.
+func TestRestoredCellYieldsANamespaceThatTheMapHasElsewhere(t *testing.T) {
+	f := startCells(t, testcluster.Config{CellCount: 2, ExecutorCount: 1})
+	olderLocation, olderName := f.createBackup()
+	for _, namespace := range []string{"acme", "unmapped"} {
+		f.runJSON(0, nil, "namespace", "create", namespace, "--cell", "1")
+		f.Create(namespace+"/a", "")
+		f.commitFile(f.Executors[0], namespace+"/a", "abandoned")
+	}
+	newerLocation, newerName := f.createBackup()
+	f.stopCell(0)
+	f.stopCell(1)
+	f.FoundCell(1, olderLocation, olderName)
+	f.FoundCell(0, olderLocation, olderName)
+	f.moveToCellZero(f.Executors[0])
+	testcluster.WaitUntil(t, "cell 0 has compared the namespaces", func() bool {
+		_, err := f.api.ListNamespaces(t.Context())
+		return err == nil
+	})
+
+	f.stopCell(1)
+	restored := f.FoundCell(1, newerLocation, newerName)[0]
+	f.runJSON(0, nil, "namespace", "create", "acme", "--cell", "0") // The bootstrap has compared the namespaces by now.
+	f.Create("acme/a", "")
+	f.commitFile(f.Executors[0], "acme/a", "current")
+	f.runJSON(0, nil, "cluster", "add-cell", "--identity-dir", restored.IdentityDirectory)
+	testcluster.WaitUntil(t, "the map has the namespace of the renamed workspace", func() bool { return len(f.getCells()) == 5 })
+	cells, names := f.getCells(), f.listNames(client.WorkspaceFilter{})
+	require.Equal(t, []int{0, 1}, []int{cells["acme"], cells["unmapped"]})
+	require.Regexp(t, `^acme/a displaced-[0-9a-f]{12}/acme/a unmapped/a$`, strings.Join(names, " "))
+	for index, content := range []string{"current", "abandoned", "abandoned"} {
+		f.requireFile(f.api, names[index], content)
+	}
+	f.runJSON(0, nil, "verify")
 }

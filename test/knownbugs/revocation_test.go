@@ -12,7 +12,6 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/cluster/identity"
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -69,23 +68,4 @@ func TestConfirmedRevocationSurvivesTheOverride(t *testing.T) {
 	f.DeclareLost()
 	revoked.Start()
 	require.ErrorIs(t, f.readLogOnceServed(revoked), client.ErrPermissionDenied)
-}
-
-// The CA of a development cluster has no record of its executors, as with another issuer.
-func TestRestoreUndoesTheRevocationOfAnExecutorThatTheCADoesNotKnow(t *testing.T) {
-	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
-	f.Create("ws", "")
-	location := f.NewDirectory()
-	name := f.createBackup(location, f.Storage[0])
-	output, exitCode := f.RunCLI(f.executor, "cluster", "revoke", f.executor.Name, "--identity-dir", f.Storage[0].IdentityDirectory)
-	require.Zero(t, exitCode, output)
-	f.restoreFirstCell(location, name, f.executor)
-	expectedfailure.Run(t, "override-undoes-a-revocation", `^the revoked executor read`, func() error {
-		err := f.readLogOnceServed(f.executor)
-		if err == nil {
-			return errors.New("the revoked executor read the log of a workspace")
-		}
-		require.ErrorIs(t, err, client.ErrPermissionDenied)
-		return nil
-	})
 }

@@ -57,7 +57,7 @@ func (a *Authority) FoundCell(cell int, members []*pb.Member, backupName string)
 		}
 	}
 	if backupName != "" {
-		if a.RevokedNames, err = a.listDeletedExecutors(); err != nil {
+		if a.RevokedNames, err = a.listDeletedIdentities(); err != nil {
 			return err
 		}
 	}

@@ -101,7 +101,7 @@ func (a *Authority) IssueIdentity(directory string, subject identity.Subject, va
 	if err := identity.WriteMembership(directory, buildNodeMembership(a.Cells[a.findCell(directory, subject)], directory, subject.Name)); err != nil {
 		return err
 	}
-	if err := a.recordExecutor(directory, subject); err != nil {
+	if err := a.recordIdentity(directory, subject); err != nil {
 		return err
 	}
 	if len(a.RevokedNames) > 0 {

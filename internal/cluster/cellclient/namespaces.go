@@ -243,7 +243,7 @@ func ListNamespaces(ctx context.Context, cell *Cell) iter.Seq2[[]*pb.Namespace, 
 	}
 }
 
-// VerifyNamespaces describes each namespace that cell lists and the map does not give it. Only a backup from an abandoned history can cause one.
+// VerifyNamespaces describes each namespace that cell lists and the map does not give it, as until cell 0 has imported a restored list.
 func (s *Set) VerifyNamespaces(ctx context.Context, cell *Cell) (problems []string, _ error) {
 	isUnmapped := map[string]bool{}
 	for _, source := range []*Cell{cell, s.GetFirst()} { // An entry of the map precedes that of the cell.

@@ -22,8 +22,9 @@ import (
 )
 
 const (
-	authorityFileName = "authority.pem"
-	authorityValidity = 20 * 365 * 24 * time.Hour
+	authorityFileName   = "authority.pem"
+	authorityCommonName = "snapws CA"
+	authorityValidity   = 20 * 365 * 24 * time.Hour
 	// backdating keeps a new certificate valid on a node whose clock is behind.
 	backdating = 48 * time.Hour
 )
@@ -48,7 +49,7 @@ func CreateAuthority(directory string) (*Authority, error) {
 
 func writeAuthority(path, clusterID string, validity time.Duration) error {
 	return writeKeyPair(path, &x509.Certificate{
-		Subject: pkix.Name{CommonName: "snapws CA", Organization: []string{clusterID}},
+		Subject: pkix.Name{CommonName: authorityCommonName, Organization: []string{clusterID}},
 		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}, nil, validity)
 }

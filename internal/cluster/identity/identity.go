@@ -53,6 +53,8 @@ type Subject struct {
 	Zone string
 	// NodeID tells apart the storage nodes that have had one name. It is 0 for an executor, a founding member and a certificate of an earlier release.
 	NodeID uint64 `json:",omitempty"`
+	// ExternalIssueTime is the Unix time in seconds from which an executor's certificate is valid, if the cluster's CA did not sign it, and otherwise 0.
+	ExternalIssueTime int64 `json:",omitempty"`
 }
 
 // GetQualifiedName returns the form in which a revocation names only the holder of name that has nodeID. No valid name contains "#".
@@ -64,7 +66,11 @@ func GetQualifiedName(name string, nodeID uint64) string {
 func GetSubject(certificate *x509.Certificate) Subject {
 	name := certificate.Subject
 	nodeID, _ := strconv.ParseUint(name.SerialNumber, 10, 64) // It is 0 if the attribute is absent.
-	return Subject{Name: name.CommonName, Role: Role(getFirst(name.OrganizationalUnit)), Zone: getFirst(name.Locality), NodeID: nodeID}
+	subject := Subject{Name: name.CommonName, Role: Role(getFirst(name.OrganizationalUnit)), Zone: getFirst(name.Locality), NodeID: nodeID}
+	if subject.Role == Executor && certificate.Issuer.CommonName != authorityCommonName {
+		subject.ExternalIssueTime = max(certificate.NotBefore.Unix(), 1)
+	}
+	return subject
 }
 
 func getFirst(values []string) string {

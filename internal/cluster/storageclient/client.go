@@ -174,7 +174,7 @@ func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageService
 		isRestored = false
 	}
 	c.forgetLostHistory(status, isRestored)
-	c.revocations.update(status)
+	c.revocations.update(status, c.self.Role)
 	if index := status.GetMembershipIndex(); status.GetLeaderId() != 0 {
 		c.UpdateMembership(status.GetMembership(), index)
 	} else {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
@@ -34,12 +35,16 @@ type revocations struct {
 	refreshedAt atomic.Pointer[time.Time]
 }
 
-func (r *revocations) update(status *pb.GetNodeStatusResponse) {
+// update leaves the horizon of a storage node, which takes that from its own state.
+func (r *revocations) update(status *pb.GetNodeStatusResponse, role identity.Role) {
 	if names := status.GetRevokedNames(); len(names) > 0 {
 		r.denylist.Add(names...)
 		r.index.Store(status.GetRevocationIndex())
 	}
 	if status.GetLeaderId() != 0 {
+		if role == identity.Executor {
+			r.denylist.SetHorizon(status.GetRevocationHorizon())
+		}
 		r.isKnown.Store(true)
 	}
 }

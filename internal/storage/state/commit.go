@@ -46,7 +46,7 @@ func (t *transaction) commit(r request, commit *pb.Commit) (*pb.Result, error) {
 		return nil, err
 	}
 	workspace := t.getWorkspace(mount.WorkspaceId)
-	if err := t.checkNewestGeneration(workspace, commit); err != nil {
+	if err := cmp.Or(checkDisplacement(workspace, mount), t.checkNewestGeneration(workspace, commit)); err != nil {
 		return nil, err
 	}
 	if err := t.checkCopyEpoch(workspace, commit); err != nil {

@@ -84,7 +84,7 @@ func AdoptRow(key, value []byte, logIndex uint64, place func(*pb.Pack) (*pb.Pack
 		return encodeRecord(record), nil
 	case bytes.Equal(key, makeKey(tableCell)):
 		record := decodeRecord[pb.CellRecord](value)
-		record.IsUnreconciled = true
+		record.IsUnreconciled, record.RevocationHorizon = true, nil
 		return encodeRecord(record), nil
 	case bytes.HasPrefix(key, makeKey(tableSession)):
 		record := decodeRecord[pb.SessionRecord](value)

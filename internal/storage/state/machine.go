@@ -186,6 +186,10 @@ func (t *transaction) dispatch(r request) (*pb.Result, error) {
 		return t.setMapEpoch(operation.SetMapEpoch)
 	case *pb.Command_ImportNamespaces:
 		return t.importNamespaces(operation.ImportNamespaces)
+	case *pb.Command_YieldNamespace:
+		return t.yieldNamespace(operation.YieldNamespace)
+	case *pb.Command_LowerRevocationHorizon:
+		return t.lowerRevocationHorizon(operation.LowerRevocationHorizon)
 	case *pb.Command_DropUploads:
 		return t.dropUploads(operation.DropUploads)
 	case *pb.Command_MarkReserved:

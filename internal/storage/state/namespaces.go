@@ -13,7 +13,7 @@ import (
 )
 
 // tableNamespace is the map from namespace to cell in cell 0, and in each other cell the list of its own namespaces. Since version 4.
-// No entry ever changes. These rules keep a namespace from getting two cells (journal/cells.md):
+// Only yieldNamespace changes an entry. These rules keep a namespace from getting two cells (journal/cells.md):
 //
 //   - A cell creates a workspace only in a namespace that it lists as its own. While cell 0 is the only cell, a creation adds the entry.
 //   - Another cell lists a namespace only after cell 0 has assigned it, and only in the cluster epoch of cell 0 that it was told to accept.

@@ -1,6 +1,8 @@
 package state_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +10,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -52,4 +55,44 @@ func TestCellAcceptsOnlyItsOwnNamespacesAndIDs(t *testing.T) {
 	require.NoError(t, applyOperation(c, &pb.ClaimNamespace{Name: "own", MapEpoch: []byte("second")}))
 	require.True(t, apierror.HasCode(createInCell(c, "own/a", 0), apierror.InvalidArgument))
 	require.NoError(t, createInCell(c, "own/a", 1))
+}
+
+func TestYieldedNamespaceIsRenamedInBoundedSteps(t *testing.T) {
+	c := statetest.New(t)
+	longName := "acme/" + strings.Repeat("n", manifest.MaxNameBytes-len("acme/"))
+	names := []string{longName, "acme/deleted", "acme-other/a"}
+	for index := range 300 {
+		names = append(names, fmt.Sprint("acme/", index))
+	}
+	for _, name := range names {
+		require.NoError(t, createInCell(c, name, 0))
+	}
+	require.NoError(t, applyOperation(c, &pb.DeleteWorkspace{Workspace: "acme/deleted"}))
+	require.NoError(t, applyOperation(c, &pb.SetQuotaRequest{Prefix: "acme/", MaxWorkspaces: new(int64(1000))}))
+	epoch := c.Apply(statetest.NewCommand(&pb.Tick{KeepSettings: true})).GetClusterEpoch()
+	request := &pb.YieldNamespace{Name: "acme", OwnerCell: 1}
+	require.True(t, apierror.HasCode(applyOperation(c, request), apierror.InvalidArgument), "cell 1 is not open")
+	require.NoError(t, applyOperation(c, &pb.ImportNamespaces{CellCount: 2, MapEpoch: epoch, IsLast: true}))
+	for _, isInProgress := range []bool{true, false, false} {
+		require.Equal(t, isInProgress, c.Step(statetest.NewCommand(request)).GetInProgress())
+	}
+
+	_, err := c.GetView().GetWorkspace(&pb.GetWorkspaceRequest{Workspace: "acme/0"})
+	require.True(t, apierror.IsWrongCell(err))
+	listing, err := c.GetView().ListWorkspaces(&pb.ListWorkspacesRequest{Prefix: "displaced-"})
+	require.NoError(t, err)
+	require.Len(t, listing.GetWorkspaces(), 301)
+	for _, workspace := range listing.GetWorkspaces() {
+		require.NoError(t, manifest.ValidateName("workspace", workspace.GetName()))
+	}
+	namespace := manifest.GetNamespace(listing.GetWorkspaces()[0].GetName())
+	require.NoError(t, applyOperation(c, &pb.UndeleteWorkspace{Workspace: namespace + "/acme/deleted"}))
+	quota := c.Accept(statetest.NewCommand(&pb.SetQuotaRequest{Prefix: namespace + "/"})).GetQuota()
+	require.EqualValues(t, 302, quota.GetWorkspaceCount())
+	quotas, err := c.GetView().ListQuotas(&pb.ListQuotasRequest{})
+	require.NoError(t, err)
+	require.Empty(t, quotas.GetQuotas())
+	record, err := c.GetView().GetCellRecord()
+	require.NoError(t, err)
+	require.Equal(t, []uint64{2, 1}, record.GetNamespaceCounts())
 }

@@ -101,3 +101,34 @@ func (v *View) ListRevokedNames(clusterID string, knownIndex uint64) (index uint
 	}
 	return index, names, nil
 }
+
+// A restored or added cell lacks the revocations from before its founding, until it gets those of a cell that has them.
+// The revocation horizon is the time up to which some may be missing. See journal/bugs/override-undoes-a-revocation.md.
+
+// getRevocationHorizon accepts a nil record.
+func getRevocationHorizon(record *pb.CellRecord, clusterID string) int64 {
+	if record == nil || record.RevocationHorizon == nil {
+		return format.GetFoundingTime(clusterID)
+	}
+	return record.GetRevocationHorizon()
+}
+
+func (t *transaction) lowerRevocationHorizon(update *pb.LowerRevocationHorizon) (*pb.Result, error) {
+	if !t.isActive(format.StateVersion5) {
+		return nil, newUnknownOperationError()
+	} else if !bytes.Equal(update.ClusterEpoch, t.global.ClusterEpoch) {
+		return nil, apierror.New(apierror.Conflict, "cluster_epoch is %x, expected %x", update.ClusterEpoch, t.global.ClusterEpoch)
+	}
+	record := t.getCellRecord()
+	record.RevocationHorizon = new(min(update.Horizon, getRevocationHorizon(record, t.membership.GetClusterId())))
+	t.saveCellRecord(record)
+	return &pb.Result{}, nil
+}
+
+// GetRevocationHorizon also reports whether the cell has compared its revocations with the other cells', which can lower the horizon.
+func (v *View) GetRevocationHorizon(clusterID string) (horizon int64, isReconciled bool, err error) {
+	defer catchFailure(&err)
+	record := v.getCellRecord()
+	isOpen := record != nil && (record.Index == 0 || len(record.MapEpoch) > 0)
+	return getRevocationHorizon(record, clusterID), isOpen && !record.IsUnreconciled, nil
+}
