@@ -6,10 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/admin/backup"
 	"github.com/quillfern/snapws/internal/admin/objectstore"
 	"github.com/quillfern/snapws/internal/apierror"
@@ -102,4 +105,40 @@ func TestDamagedRecordOfTheFirstReleaseDoesNotRestore(t *testing.T) {
 		require.NoError(t, err)
 		require.False(t, report.IsIntact, damaged)
 	}
+}
+
+// startTwoCells also returns the identity of a storage node, and a location with its path.
+func startTwoCells(t *testing.T) (*testcluster.Cluster, *identity.Identity, objectstore.Store, string) {
+	t.Parallel()
+	cluster, location := testcluster.Start(t, testcluster.Config{CellCount: 2, StorageCount: 1, ExecutorCount: 1}), t.TempDir()
+	self, err := identity.Load(cluster.Storage[0].IdentityDirectory)
+	require.NoError(t, err)
+	store, err := objectstore.Open(location)
+	require.NoError(t, err)
+	return cluster, self, store, location
+}
+
+func TestDamageInALaterCellPrunesNoCell(t *testing.T) {
+	cluster, self, store, _ := startTwoCells(t)
+	valid, err := backup.Create(t.Context(), self, store, 1)
+	require.NoError(t, err)
+	_, err = cluster.Executors[0].Client.CreateNamespace(t.Context(), "acme", client.NamespaceOptions{Cell: new(1)}) // It changes a page.
+	require.NoError(t, err)
+	flipBit := func(data []byte) []byte { data[len(data)/2] ^= 1; return data }
+	_, err = backup.Create(t.Context(), self, faultyStore{store, "cell-1/state", flipBit}, 1)
+	require.ErrorContains(t, err, "no backup was pruned")
+	names, _, err := backup.List(t.Context(), store)
+	require.NoError(t, err)
+	require.Contains(t, names, valid.Name)
+}
+
+func TestSecondBackupEntersNoLaterCell(t *testing.T) {
+	_, self, store, location := startTwoCells(t)
+	runSecond := sync.OnceFunc(func() {
+		_, err := backup.Create(t.Context(), self, store, 0)
+		assert.True(t, apierror.HasCode(err, apierror.Busy), err)
+		assert.NoDirExists(t, filepath.Join(location, "cell-1"))
+	})
+	_, err := backup.Create(t.Context(), self, faultyStore{store, "state", func(data []byte) []byte { runSecond(); return data }}, 0)
+	require.NoError(t, err)
 }

@@ -90,7 +90,7 @@ func (w *writer) readMembership(ctx context.Context) error {
 
 // Create backs up every cell of the deployment of the storage node self, one after the other and under one name.
 // If keepCount is positive, it deletes older backups beyond that count once every cell has this one.
-// A cell that fails does not keep the others from their backups.
+// A cell that fails does not keep the others from their backups, unless another backup runs there.
 func Create(ctx context.Context, self *identity.Identity, store objectstore.Store, keepCount int) (Summary, error) {
 	if self.Role != identity.Storage {
 		return Summary{}, apierror.New(apierror.PermissionDenied, "a backup requires the identity of a storage node, and %q has role %q", self.Name, self.Role)
@@ -110,6 +110,8 @@ func Create(ctx context.Context, self *identity.Identity, store objectstore.Stor
 		summary, err := w.backUpCell(ctx)
 		if writers = append(writers, w); w.releaseHold != nil {
 			defer w.releaseHold()
+		} else if apierror.HasCode(err, apierror.Busy) { // A hold in a later cell would fail the backup that has this one.
+			return Summary{}, errors.Join(append(errs, err)...)
 		}
 		if index == 0 {
 			if total.LogIndex, cells = summary.LogIndex, set.List(); len(cells) > 1 && err == nil {

@@ -28,6 +28,8 @@ type inventory struct {
 	sizes map[string]int64
 	// isPartial has the names of the records whose backup another cell lacks.
 	isPartial map[string]bool
+	// hasLostPacks has the names of the backups that have lost packs in any cell. Only pruning sets it.
+	hasLostPacks map[string]bool
 }
 
 // markPartialBackups sets isPartial in cells. A backup is whole if cell 0 has it, and so has each other cell that its record counts.
@@ -184,7 +186,7 @@ func (i *inventory) listObsolete(current *pb.BackupRecord, keepCount int) (objec
 	}
 	unused, hasLossFreeBackup := maps.Clone(i.sizes), false
 	for _, record := range slices.Backward(append(slices.Clone(i.records), current)) {
-		isLossFree, isOwn := len(record.GetLostPacks()) == 0, record.GetClusterId() == current.GetClusterId()
+		isLossFree, isOwn := len(record.GetLostPacks()) == 0 && !i.hasLostPacks[record.GetName()], record.GetClusterId() == current.GetClusterId()
 		if isOwn && keepCount <= 0 && (hasLossFreeBackup || !isLossFree) {
 			objects = append(objects, recordKind+"/"+record.GetName())
 			continue

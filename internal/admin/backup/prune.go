@@ -11,27 +11,55 @@ import (
 )
 
 // pruneCells follows a backup that every cell has. writers is by cell, and each still has its hold.
+// It deletes the backups beyond keepCount, unless that would lose one that restores while the new one does not.
 func pruneCells(ctx context.Context, writers []*writer, keepCount int) error {
 	var cells []*inventory
+	var current []*pb.BackupRecord
 	for _, w := range writers {
-		cells = append(cells, w.before)
+		cells, current = append(cells, w.before), append(current, w.record)
 	}
-	markPartialBackups(cells)
-	for _, w := range writers {
-		if err := cmp.Or(w.pruneBackups(ctx, w.record, keepCount), w.hold.checkValid()); err != nil {
+	obsolete := listObsoleteByCell(cells, current, keepCount)
+	if slices.ContainsFunc(slices.Concat(obsolete...), isRecord) {
+		for cell, w := range writers {
+			if err := w.checkReplacement(ctx, w.record, obsolete[cell]); err != nil {
+				return err
+			}
+		}
+	}
+	for cell, w := range writers {
+		if err := cmp.Or(w.deleteObjects(ctx, obsolete[cell]), w.hold.checkValid()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// pruneBackups deletes the backups beyond keepCount, unless that would lose one that restores while current does not.
-func (w *writer) pruneBackups(ctx context.Context, current *pb.BackupRecord, keepCount int) error {
-	obsolete := w.before.listObsolete(current, keepCount)
-	if err := w.checkReplacement(ctx, current, obsolete); err != nil {
-		return err
+// listObsoleteByCell is listObsolete for each of cells. A defect of a backup in one cell counts in all, so all keep the same backups.
+func listObsoleteByCell(cells []*inventory, current []*pb.BackupRecord, keepCount int) (obsolete [][]string) {
+	markPartialBackups(cells)
+	isUnusable, hasLostPacks := map[string]bool{}, map[string]bool{}
+	for index, cell := range cells {
+		for name := range cell.damagedRecords {
+			isUnusable[name] = true
+		}
+		for _, record := range append(slices.Clone(cell.records), current[index]) {
+			name := record.GetName()
+			isUnusable[name] = isUnusable[name] || record.GetClusterId() != current[index].GetClusterId() || !cell.hasObjects(record)
+			hasLostPacks[name] = hasLostPacks[name] || len(record.GetLostPacks()) > 0
+		}
 	}
-	for _, name := range obsolete {
+	for index, cell := range cells {
+		for name := range cell.isPartial {
+			cell.isPartial[name] = cell.isPartial[name] || isUnusable[name]
+		}
+		cell.hasLostPacks = hasLostPacks
+		obsolete = append(obsolete, cell.listObsolete(current[index], keepCount))
+	}
+	return obsolete
+}
+
+func (w *writer) deleteObjects(ctx context.Context, names []string) error {
+	for _, name := range names {
 		if err := cmp.Or(context.Cause(ctx), w.hold.checkValid()); err != nil {
 			return err
 		}
@@ -42,13 +70,11 @@ func (w *writer) pruneBackups(ctx context.Context, current *pb.BackupRecord, kee
 	return nil
 }
 
-// checkReplacement reads current back if obsolete has a record. It skips the packs that all of those
-// records name too: if one is damaged, none of these backups restores either.
+func isRecord(object string) bool { return strings.HasPrefix(object, recordKind+"/") }
+
+// checkReplacement reads current back. It skips the packs that all records in obsolete name too: if one is damaged, none of those backups restores either.
 func (w *writer) checkReplacement(ctx context.Context, current *pb.BackupRecord, obsolete []string) error {
-	records := slices.DeleteFunc(slices.Clone(obsolete), func(name string) bool { return !strings.HasPrefix(name, recordKind+"/") })
-	if len(records) == 0 {
-		return nil
-	}
+	records := slices.DeleteFunc(slices.Clone(obsolete), func(name string) bool { return !isRecord(name) })
 	useCounts := map[string]int{}
 	for _, record := range w.before.records {
 		if slices.Contains(records, recordKind+"/"+record.GetName()) {

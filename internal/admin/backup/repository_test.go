@@ -155,3 +155,28 @@ func TestBackupOfTheFirstReleaseCanFollowALaterReleasesBackup(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, [][]string{expected}, names)
 }
+
+func TestPruneKeepsTheSameBackupsInEveryCell(t *testing.T) {
+	for name, test := range map[string]struct {
+		keepCount  int
+		editSecond func(cell *inventory, current *pb.BackupRecord)
+	}{
+		"lost packs": {1, func(cell *inventory, current *pb.BackupRecord) {
+			cell.records[2].LostPacks, current.LostPacks = []string{"packs/a"}, []string{"packs/a"}
+		}},
+		"missing object": {2, func(cell *inventory, _ *pb.BackupRecord) { cell.records[2].Objects = []string{"packs/a"} }},
+		"damaged record": {2, func(cell *inventory, _ *pb.BackupRecord) {
+			cell.records, cell.damagedRecords = cell.records[:2], map[string]error{"defective": errDamagedRecord}
+		}},
+	} {
+		cells, current := []*inventory{{}, {}}, []*pb.BackupRecord{{Name: "current"}, {Name: "current"}}
+		for _, cell := range cells {
+			cell.records = []*pb.BackupRecord{{Name: "oldest", CellCount: 2}, {Name: "valid", CellCount: 2}, {Name: "defective", CellCount: 2}}
+		}
+		test.editSecond(cells[1], current[1])
+		for _, obsolete := range listObsoleteByCell(cells, current, test.keepCount) {
+			require.Contains(t, obsolete, "backups/oldest", name)
+			require.NotContains(t, obsolete, "backups/valid", name)
+		}
+	}
+}
