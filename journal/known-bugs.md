@@ -40,7 +40,6 @@ Nobody has reproduced these on the current code. Most come from reading it, and 
 
 Mounts:
 
-- Once, a `rebase` failed as `internal` 29 ms into a storage node's power loss. A node reports `EIO` from a read of its state as `internal`, so the executor asks no other node.
 - A live rebase renames into a mounted overlay's upper directory, which the kernel calls undefined. [A review and a test](live-rebase.md#changing-the-files) found no wrong result.
 - Killing the device server while it holds an ended mount with waiting reads may leave it unkillable.
 - A lazy mount that had been read completely gave `EIO` once, after executor kills, an expired lease and collection.

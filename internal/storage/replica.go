@@ -2,7 +2,9 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -91,7 +93,15 @@ func (r *replica) ReadState(read func(*state.View) error) error {
 	}); err != nil {
 		return markUnavailable(err)
 	}
-	return readErr
+	return classifyReadError(readErr)
+}
+
+// classifyReadError makes a failure of this node's files unavailable, so that the caller asks another node.
+func classifyReadError(err error) error {
+	if _, isErrno := errors.AsType[syscall.Errno](err); apierror.HasCode(err, apierror.Internal) && (isErrno || pebble.IsCorruptionError(err)) {
+		return markUnavailable(err)
+	}
+	return err
 }
 
 // ReadCatalog is ReadState for the pack store.
