@@ -14,6 +14,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -25,7 +26,7 @@ import (
 )
 
 // An archive is a copy of each deleted source that it contains. Only a file with a known extension is opened, so other outputs cost nothing.
-// If the content of an archive cannot be read to its end, its name decides: NAME.EXTENSION is a copy of NAME.
+// If the content of an archive cannot be read to its end, its name decides: NAME.EXTENSION is a copy of each deleted file or directory NAME, or NAME with one extension.
 
 const (
 	// spareArchiveBytes is what one search may decode beyond twice the size of the deleted sources.
@@ -40,15 +41,46 @@ const (
 
 // The extensions of the formats that are decoded, and of those that are not.
 var (
-	decodedExtensions = []string{".gz", ".tgz", ".bz2", ".tbz2", ".zst", ".tzst", ".tar", ".zip"}
-	opaqueExtensions  = []string{".xz", ".lzma", ".lz", ".lz4", ".7z", ".gpg", ".age"}
+	decodedExtensions = []string{".gz", ".tgz", ".bz2", ".tbz", ".tbz2", ".zst", ".tzst", ".tar", ".zip"}
+	opaqueExtensions  = []string{".xz", ".txz", ".lzma", ".lz", ".lz4", ".7z", ".gpg", ".age"}
 )
 
 var errArchiveNotRead = errors.New("the archive was not read")
 
+func getLowerCaseExtension(filePath string) string { return strings.ToLower(path.Ext(filePath)) }
+
 func hasArchiveExtension(filePath string) bool {
-	extension := path.Ext(filePath)
+	extension := getLowerCaseExtension(filePath)
 	return slices.Contains(decodedExtensions, extension) || slices.Contains(opaqueExtensions, extension)
+}
+
+// trimArchiveExtensions returns the name of filePath without its trailing extensions of archives.
+func trimArchiveExtensions(filePath string) string {
+	name := path.Base(filePath)
+	for hasArchiveExtension(name) {
+		name = strings.TrimSuffix(name, path.Ext(name))
+	}
+	return name
+}
+
+// indexByName returns the sources by the names that their archives may have. own is the tree in which they are deleted.
+func (d deletedSources) indexByName(own manifest.Tree) map[string][]manifest.Entry {
+	sourcesByName := map[string][]manifest.Entry{}
+	for _, sources := range d {
+		for _, source := range sources {
+			name := trimArchiveExtensions(source.Path)
+			names := []string{name, strings.TrimSuffix(name, path.Ext(name))}
+			for directory := range manifest.Ancestors(source.Path) {
+				if directory != "" && !own.Get(directory).Exists() {
+					names = append(names, path.Base(directory))
+				}
+			}
+			for _, name := range slices.Compact(names) {
+				sourcesByName[name] = append(sourcesByName[name], source)
+			}
+		}
+	}
+	return sourcesByName
 }
 
 type archiveSearch struct {
@@ -66,26 +98,26 @@ func (d deletedSources) findArchivedCopies(ctx context.Context, capture *snapsho
 	if len(archives) == 0 {
 		return nil
 	}
-	s, sourcesByName := archiveSearch{sources: d, isSourceSize: map[int64]bool{}, budget: spareArchiveBytes}, map[string][]manifest.Entry{}
+	s := archiveSearch{sources: d, isSourceSize: map[int64]bool{}, budget: spareArchiveBytes}
+	getSourcesByName := sync.OnceValue(func() map[string][]manifest.Entry { return d.indexByName(capture.Tree) })
 	for _, sources := range d {
 		for _, source := range sources {
 			s.isSourceSize[source.Size], s.maxSize, s.budget = true, max(s.maxSize, source.Size), s.budget+2*(source.Size+archiveOpenBytes)
-			sourcesByName[path.Base(source.Path)] = append(sourcesByName[path.Base(source.Path)], source)
 		}
 	}
 	slices.SortStableFunc(archives, func(a, b manifest.Entry) int { return cmp.Compare(a.Size, b.Size) })
 	for _, archive := range archives {
-		err, extension := errArchiveNotRead, path.Ext(archive.Path)
+		err := errArchiveNotRead
 		search := func(content io.ReaderAt) { err = s.searchArchive(io.NewSectionReader(content, 0, archive.Size)) }
 		switch s.found = nil; {
-		case s.budget <= 0, ctx.Err() != nil, slices.Contains(opaqueExtensions, extension):
+		case s.budget <= 0, ctx.Err() != nil, slices.Contains(opaqueExtensions, getLowerCaseExtension(archive.Path)):
 		case archive.Chunks == nil:
 			capture.InspectExcludedFile(archive.Path, search)
 		default:
 			search(&entryReader{entry: archive, readChunk: func(index int, buffer []byte) ([]byte, error) { return capture.ReadChunk(ctx, archive, index, buffer) }})
 		}
 		if err != nil {
-			s.found = append(s.found, sourcesByName[path.Base(strings.TrimSuffix(archive.Path, extension))]...)
+			s.found = append(s.found, getSourcesByName()[trimArchiveExtensions(archive.Path)]...)
 		}
 		for _, source := range s.found {
 			moves = append(moves, renames.Move{Source: source.Path, Target: archive.Path})
@@ -97,20 +129,21 @@ func (d deletedSources) findArchivedCopies(ctx context.Context, capture *snapsho
 // searchArchive tells the format by its first bytes. It returns nil only if found is complete.
 func (s *archiveSearch) searchArchive(archive *io.SectionReader) (err error) {
 	s.budget -= archiveOpenBytes
-	var signature [4]byte
-	_, _ = archive.ReadAt(signature[:], 0) // After a failure, no signature matches.
-	switch {
-	case bytes.HasPrefix(signature[:], []byte("PK")):
+	var header [tarBlockBytes]byte
+	_, _ = archive.ReadAt(header[:], 0) // After a failure, no signature matches.
+	switch signature := header[:4]; {
+	case isTarHeader(header[:]): // It starts with a name, which can look like any signature.
+	case bytes.HasPrefix(signature, []byte("PK")):
 		return s.searchZip(archive)
-	case bytes.HasPrefix(signature[:], []byte("BZh")):
+	case bytes.HasPrefix(signature, []byte("BZh")):
 		return s.searchStream(bzip2.NewReader(archive))
-	case bytes.HasPrefix(signature[:], []byte("\x1f\x8b")):
+	case bytes.HasPrefix(signature, []byte("\x1f\x8b")):
 		decoder, err := gzip.NewReader(archive)
 		if err != nil {
 			return err
 		}
 		return s.searchStream(decoder)
-	case string(signature[:]) == "\x28\xb5\x2f\xfd":
+	case string(signature) == "\x28\xb5\x2f\xfd":
 		decoder, err := zstd.NewReader(archive, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
 		if err != nil {
 			return err
@@ -125,7 +158,7 @@ func (s *archiveSearch) searchArchive(archive *io.SectionReader) (err error) {
 func (s *archiveSearch) searchStream(stream io.Reader) error {
 	whole := chunk.NewSplitter()
 	buffered := bufio.NewReader(io.TeeReader(budgetReader{stream, &s.budget}, whole))
-	if header, _ := buffered.Peek(tarBlockBytes); len(header) == tarBlockBytes && bytes.HasPrefix(header[257:], []byte("ustar")) {
+	if header, _ := buffered.Peek(tarBlockBytes); isTarHeader(header) {
 		if err := s.searchTar(tar.NewReader(buffered)); err != nil {
 			return err
 		}
@@ -133,6 +166,15 @@ func (s *archiveSearch) searchStream(stream io.Reader) error {
 	_, err := io.Copy(io.Discard, io.LimitReader(buffered, s.maxSize+1))
 	s.addFile(whole)
 	return err
+}
+
+// isTarHeader reports whether block has the checksum of a tar header, in any format. An extended header needs further blocks.
+func isTarHeader(block []byte) bool {
+	if len(block) < tarBlockBytes || block[0] == 0 {
+		return false
+	}
+	_, err := tar.NewReader(bytes.NewReader(block)).Next()
+	return !errors.Is(err, tar.ErrHeader)
 }
 
 func (s *archiveSearch) searchTar(archive *tar.Reader) error {

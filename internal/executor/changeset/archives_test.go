@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -97,4 +98,55 @@ func TestSearchOfArchivesIsBounded(t *testing.T) {
 	targets, byteCount := searchArchives(t, report, archives)
 	require.Equal(t, []string{"x.gz"}, targets)
 	require.Less(t, byteCount, spareArchiveBytes+2*chunk.MaxSize)
+}
+
+// encodeTar returns an archive whose only member has name and content.
+func encodeTar(t *testing.T, name string, content []byte) []byte {
+	var buffer bytes.Buffer
+	archive := tar.NewWriter(&buffer)
+	require.NoError(t, archive.WriteHeader(&tar.Header{Name: name, Size: int64(len(content))}))
+	_, err := archive.Write(content)
+	require.NoError(t, err)
+	require.NoError(t, archive.Close())
+	return buffer.Bytes()
+}
+
+// convertToV7 clears the ustar fields of the first header of archive, and recomputes its checksum.
+func convertToV7(t *testing.T, archive []byte) []byte {
+	const checksumOffset, magicOffset = 148, 257
+	clear(archive[magicOffset:tarBlockBytes])
+	copy(archive[checksumOffset:], "        ")
+	checksum := 0
+	for _, value := range archive[:tarBlockBytes] {
+		checksum += int(value)
+	}
+	copy(archive[checksumOffset:], fmt.Sprintf("%06o\x00", checksum))
+	_, err := tar.NewReader(bytes.NewReader(archive)).Next()
+	require.NoError(t, err)
+	return archive
+}
+
+func TestArchiveIsRecognizedInEachForm(t *testing.T) {
+	report := []byte("the only copy")
+	for path, archive := range map[string][]byte{
+		"pk.tar":        encodeTar(t, "PKG-INFO", report),
+		"bz.tar":        encodeTar(t, "BZh", report),
+		"long.tar":      encodeTar(t, strings.Repeat("n", 200), report),
+		"v7.tar":        convertToV7(t, encodeTar(t, "report", report)),
+		"v7.tgz":        encodeContent(t, "gz", convertToV7(t, encodeTar(t, "report", report))),
+		"X.ZIP":         encodeContent(t, "zip", report),
+		"report.tar.xz": []byte("not decoded"),
+		"report.TXZ":    []byte("not decoded"),
+		"data.tar.xz":   []byte("not decoded"),
+	} {
+		require.True(t, hasArchiveExtension(path), path)
+		targets, _ := searchArchives(t, report, map[string][]byte{path: archive})
+		require.Equal(t, []string{path}, targets)
+	}
+}
+
+func TestOnlyADeletedDirectoryNamesAnArchive(t *testing.T) {
+	source := manifest.Entry{Path: "src/old/report.csv", Kind: manifest.File}
+	own := manifest.Tree{}.Apply([]manifest.Entry{{Path: "src", Kind: manifest.Directory}})
+	require.Equal(t, []string{"old", "report", "report.csv"}, sortKeys(deletedSources{{}: {source}}.indexByName(own)))
 }
