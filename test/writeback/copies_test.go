@@ -109,6 +109,9 @@ func TestChoicesDropNoContentThatBothSidesHave(t *testing.T) {
 			{"mv r r.1; echo new > r", "echo 3 > r.1", client.RebaseOptions{Theirs: []string{"r.1"}}},
 			{"echo 4 >> r; mv r r.1; echo new > r", "echo 3 > r.1", client.RebaseOptions{Theirs: []string{"r.1"}}},
 			{"echo 3 > r.1", "sed -i 1i4 r; cp r r.1; : > r", client.RebaseOptions{Ours: []string{"r.1"}}},
+			{"gzip -c r > r.1; echo new > r", "echo 3 > r.1", client.RebaseOptions{Theirs: []string{"r.1"}}},
+			{"(seq 5 100000; cat r) > r.1; echo new > r", "echo 3 > r.1", client.RebaseOptions{Theirs: []string{"r.1"}}},
+			{"echo 3 > r.1", "(seq 5 100000; cat r) > r.1; echo new > r", client.RebaseOptions{Ours: []string{"r.1"}}},
 			{"mv r build; echo 3 >> build/r", "rm -r build", client.RebaseOptions{Theirs: []string{"build"}}},
 			{"rm -r build", "mv r build; echo 3 >> build/r", client.RebaseOptions{Ours: []string{"build"}}},
 		} {

@@ -106,11 +106,12 @@ func (m *Merger) resolveDroppedSides(ctx context.Context, decision pb.Deletions,
 		}
 	}
 	isLost := func(entry manifest.Entry) bool { return !isInResult[getContentKey(entry)] && isContent(entry) }
-	for index, sides := range [][2]manifest.Tree{{m.Own, m.Head}, {m.Head, m.Own}} {
-		tree, other := sides[0], sides[1]
+	own, upstream := fileVersion{m.Own, m.ReadOwnChunk}, newStoredVersion(m.Head, m.readTheirs)
+	for _, sides := range [][2]fileVersion{{own, upstream}, {upstream, own}} {
+		tree, other := sides[0].Tree, sides[1].Tree
 		var droppedPath string
 		var deletedPaths []string
-		search := rotationSearch{saved: m.Saved, side: tree, readSaved: m.ReadSaved, readSide: []FileReader{m.ReadOwn, m.readTheirs}[index]}
+		search := rotationSearch{saved: newStoredVersion(m.Saved, m.ReadSaved), side: sides[0], other: sides[1], getResult: result.Get}
 		for before, after := range manifest.Diff(m.Saved, tree) {
 			path := after.Path
 			_, isMerged := m.Merged[path]
@@ -133,19 +134,13 @@ func (m *Merger) resolveDroppedSides(ctx context.Context, decision pb.Deletions,
 				m.Unresolved[path] = "it cannot be restored, because its path or one of its directories is now of another type"
 			}
 		}
-		search.readResult = func(ctx context.Context, path string) ([]byte, error) {
-			if !result.Get(path).HasSameContent(other.Get(path)) {
-				return nil, nil
-			}
-			return readFirstChunk(ctx, []FileReader{m.readTheirs, m.ReadOwn}[index], other.Get(path))
-		}
 		targets, err := search.findTargets(ctx)
 		if err != nil {
 			return err
 		}
 		for path, target := range targets {
-			m.Unresolved[path] = fmt.Sprintf("overwritten by the side whose %q is dropped, which has most of its lines; "+
-				"--deletions restore cannot undo that, so copy %[1]q to another path or change a choice", target)
+			m.Unresolved[path] = fmt.Sprintf("overwritten by the side whose %q is dropped, which may have most of its lines; "+
+				"--deletions restore cannot undo that, so copy %[1]q to another path, change a choice, or pass --deletions keep", target)
 		}
 	}
 	return nil

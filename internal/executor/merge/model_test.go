@@ -62,7 +62,7 @@ func encodeIndex(t *testing.T, trackedPaths ...string) string {
 func newTestMerger(rules *pathrules.Rules, mode pb.MergeMode, optional *changeset.OptionalChanges, base, own, upstream files) *Merger {
 	return NewMount(Input{
 		Rules: rules, Optional: optional, Base: base.toSource().Tree, Saved: base.toSource().Tree, Own: own.toSource().Tree,
-		ReadSaved: base.readFile, ReadOwn: own.readFile, Memory: semaphore.NewWeighted(1 << 20), MaxBytes: 1 << 20,
+		ReadSaved: base.readFile, ReadOwn: own.readFile, ReadOwnChunk: own.toSource().ReadChunk, Memory: semaphore.NewWeighted(1 << 20), MaxBytes: 1 << 20,
 		ListRequiredUpstream: func(context.Context, []string) ([]string, error) { return nil, nil },
 	}).NewMerger(mode, upstream.toSource().Tree, upstream.readFile)
 }

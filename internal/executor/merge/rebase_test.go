@@ -68,6 +68,7 @@ func rebaseFiles(t *testing.T, own, upstream files, choice Side, deletions pb.De
 	mount := NewMount(Input{
 		Optional: changeset.FindOptionalChanges(changeset.OptionalInput{Outputs: outputs}),
 		Rules:    pathrules.Default, Base: baseFiles.toTree(), Saved: baseFiles.toTree(), Own: own.toTree(), ReadSaved: baseFiles.readFile, ReadOwn: own.readFile,
+		ReadOwnChunk:         own.toSource().ReadChunk,
 		ListRequiredUpstream: func(context.Context, []string) ([]string, error) { return nil, nil },
 		Memory:               semaphore.NewWeighted(1 << 20), MaxBytes: 1 << 20,
 	})
