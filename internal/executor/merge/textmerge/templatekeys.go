@@ -3,6 +3,7 @@ package textmerge
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -21,6 +22,10 @@ const templateKeyPattern = `(?:"[^"]*"|'[^']*'|\{\{[^}]*\}\}|\$\{[^}]*\}|[^{}"'#
 var (
 	// yamlLine captures the indentation, the dashes of sequence items, and the key of a line.
 	yamlLine = lazyregexp.New(`^( *)((?:-(?:\s+|$))*)(?:(` + templateKeyPattern + `(?:[:=#\[\]]\S[^:\s]*)*):(?:\s|$))?`)
+	// yamlBlockHeader matches what follows the key or dash of a block scalar: an anchor or tag, the indicators, and a comment.
+	yamlBlockHeader = lazyregexp.New(`^\s*(?:[&!]\S*\s+)*[|>][-+0-9]*\s*(?:#.*\s*)?$`)
+	// tomlToken matches a string or a comment. No quote in either starts a multi-line string. An unterminated one matches too, so the search is linear.
+	tomlToken = lazyregexp.New(`"""(?s:\\.?|[^\\])*?(?:"{3,5}|$)|'{3}(?s:.)*?(?:'{3,5}|$)|"(?:\\.|[^"\\\n])*"?|'[^'\n]*'?|#.*`)
 	// tomlLine captures the name of a table, that of an array of tables, or a key.
 	tomlLine = lazyregexp.New(`^\s*(?:\[(` + templateKeyPattern + `)\]\s*(?:#|$)|\[\[(` + templateKeyPattern + `)\]\]|(` + templateKeyPattern + `)=)`)
 )
@@ -43,14 +48,27 @@ func parseYAMLTemplate(content []byte, defects defectCounts) error {
 		keys   keySet
 	}
 	var stack []mapping
+	// The lines of a block scalar are indented beyond blockColumn. A blank line or a template's directive does not end it.
+	blockColumn := math.MaxInt
 	for line := range bytes.Lines(content) {
 		if bytes.HasPrefix(line, []byte("---")) {
-			stack = nil
+			stack, blockColumn = nil, math.MaxInt
 			continue
 		}
 		match := yamlLine.Get().FindSubmatch(line)
 		indentation, dashes, key := len(match[1]), match[2], match[3]
-		for len(dashes)+len(key) > 0 && len(stack) > 0 && stack[len(stack)-1].column > indentation {
+		if indentation > blockColumn || len(dashes)+len(key) == 0 {
+			continue
+		}
+		switch {
+		case !yamlBlockHeader.Get().Match(line[len(match[0]):]):
+			blockColumn = math.MaxInt
+		case len(key) > 0:
+			blockColumn = indentation + len(dashes)
+		default:
+			blockColumn = indentation + bytes.LastIndexByte(dashes, '-')
+		}
+		for len(stack) > 0 && stack[len(stack)-1].column > indentation {
 			stack = stack[:len(stack)-1]
 		}
 		if len(key) == 0 {
@@ -68,6 +86,7 @@ func parseYAMLTemplate(content []byte, defects defectCounts) error {
 func parseTOMLTemplate(content []byte, defects defectCounts) error {
 	tables, elementTables, keys := keySet{}, keySet{}, keySet{}
 	var arrayPrefix []byte
+	content = tomlToken.Get().ReplaceAllFunc(content, func(token []byte) []byte { return bytes.ReplaceAll(token, []byte("\n"), nil) })
 	for line := range bytes.Lines(content) {
 		switch match := tomlLine.Get().FindSubmatch(line); {
 		case match == nil:
