@@ -111,6 +111,9 @@ snapws run notes --at /workspace --owner 1000:1000 --retries 3 -- ./agent`,
 	return command
 }
 
+// readFlushTimeout bounds how long a finished run waits for the executor to process its reads, without --call-timeout.
+const readFlushTimeout = 30 * time.Second
+
 func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, workspace string, options client.RunOptions, spec runner.Spec) error {
 	// A second signal must not end this process, which would leave the command's descendants running in a mount that no result names.
 	notifyTermination()
@@ -136,6 +139,14 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 			}
 		}
 		spec.Environment = []string{"SNAPWS_WORKSPACE=" + workspace, fmt.Sprintf("SNAPWS_GENERATION=%d", mount.Generation)}
+		if mount.ReadTracking == "exact" {
+			// A description of the mount includes the queued reads, whose paths the executor can resolve only while the bind mount is attached.
+			spec.BeforeDetach = func() {
+				ctx, cancel := context.WithTimeout(ctx, cmp.Or(options.Timeout, readFlushTimeout))
+				defer cancel()
+				_, _ = executor.Renew(ctx, mount.Path) // After a failure, more paths may count as tracked.
+			}
+		}
 		signals := notifyTermination()
 		exitCode, err := runner.Run(ctx, spec)
 		interrupt := cmp.Or(findInterrupt(signals), context.Cause(ctx))

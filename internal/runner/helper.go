@@ -16,7 +16,6 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/executor/cgroup"
 	"github.com/quillfern/snapws/internal/executor/runguard"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 )
@@ -63,8 +62,13 @@ type helperFailure struct {
 // errNoNamespace marks a failure after which the command has not started, and no child is left.
 var errNoNamespace = errors.New("cannot build the run's namespace, which takes CAP_SYS_ADMIN or unprivileged user namespaces")
 
-// startHelper starts command, whose Args are those of the run, through the helper.
-func startHelper(command *exec.Cmd, p plan, guard *os.File, group *cgroup.Child) (*os.Process, error) {
+// A namespaceReference keeps a mount namespace, and with it the snapshot's bind mount, after its last process has exited.
+type namespaceReference struct{ file *os.File }
+
+func (r *namespaceReference) close() { _ = r.file.Close() } // The file may be nil.
+
+// startHelper starts command, whose Args are those of the run, through the helper. It sets namespace for Spec.BeforeDetach.
+func startHelper(command *exec.Cmd, p plan, spec Spec, namespace *namespaceReference) (*os.Process, error) {
 	RequestNamespace(command.SysProcAttr)
 	if p.Hidden != nil && command.SysProcAttr.Cloneflags&unix.CLONE_NEWUSER == 0 {
 		// A user namespace already denies the links in /proc of every process outside it.
@@ -80,10 +84,13 @@ func startHelper(command *exec.Cmd, p plan, guard *os.File, group *cgroup.Child)
 		return nil, errors.Join(err, planReader.Close())
 	}
 	defer failureReader.Close()
-	descriptors := fmt.Sprintf(helperDescriptorsFormat, makeInheritable(planReader), makeInheritable(failureWriter), makeInheritable(guard))
+	descriptors := fmt.Sprintf(helperDescriptorsFormat, makeInheritable(planReader), makeInheritable(failureWriter), makeInheritable(spec.Guard))
 	command.Path, command.Args = "/proc/self/exe", append([]string{helperName, descriptors}, command.Args...)
-	if err := errors.Join(group.Start(command), planReader.Close(), failureWriter.Close()); err != nil {
+	if err := errors.Join(spec.Cgroup.Start(command), planReader.Close(), failureWriter.Close()); err != nil {
 		return nil, fmt.Errorf("%w: %w", errNoNamespace, err)
+	}
+	if spec.BeforeDetach != nil { // The helper still waits for its plan. After a failure, the namespace ends with its processes.
+		namespace.file, _ = os.Open(fmt.Sprintf("/proc/%d/ns/mnt", command.Process.Pid))
 	}
 	_ = gob.NewEncoder(planWriter).Encode(p) // It fails only if the helper was killed, which its exit code reports.
 	var failure helperFailure

@@ -62,6 +62,8 @@ type Spec struct {
 	// Environment is added to that of this process.
 	Environment []string
 	Stdout      *os.File
+	// BeforeDetach, if set, is called after the last process has exited, while the command's mount namespace still exists.
+	BeforeDetach func()
 }
 
 // Run returns the command's exit code once it and all of its descendants have exited.
@@ -96,11 +98,16 @@ func Run(ctx context.Context, spec Spec) (int, error) {
 	}
 	var thread namespaceThread
 	defer thread.close()
-	process, err := start(spec, temporaryHome, &thread)
+	var namespace namespaceReference
+	defer namespace.close()
+	process, err := start(spec, temporaryHome, &thread, &namespace)
 	if err != nil {
 		return exitCodeNotStarted, err
 	}
 	defer func() { _ = process.Release() }()
+	if spec.BeforeDetach != nil {
+		defer spec.BeforeDetach()
+	}
 
 	exitCode, exited := 0, false
 	done, killTimer := ctx.Done(), (<-chan time.Time)(nil)

@@ -29,14 +29,14 @@ const (
 )
 
 // start starts the command. temporaryHome is its HOME, unless it is empty.
-func start(spec Spec, temporaryHome string, thread *namespaceThread) (*os.Process, error) {
+func start(spec Spec, temporaryHome string, thread *namespaceThread, namespace *namespaceReference) (*os.Process, error) {
 	// Starting the command would blame its program for a missing directory.
 	if _, err := os.Stat(spec.Directory); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument,
 			"the mount is not visible here; set TMPDIR to a directory that this process shares with the executor: %w", err)
 	}
 	if spec.UsesNamespace || spec.At != "" {
-		process, err := startInNamespace(spec, temporaryHome, thread)
+		process, err := startInNamespace(spec, temporaryHome, thread, namespace)
 		switch {
 		case !errors.Is(err, errNoNamespace):
 			return process, err
@@ -63,7 +63,7 @@ func start(spec Spec, temporaryHome string, thread *namespaceThread) (*os.Proces
 	return command.Process, nil
 }
 
-func startInNamespace(spec Spec, temporaryHome string, thread *namespaceThread) (*os.Process, error) {
+func startInNamespace(spec Spec, temporaryHome string, thread *namespaceThread, namespace *namespaceReference) (*os.Process, error) {
 	p, socket := plan{Hidden: spec.Hidden, Owner: spec.Owner}, ""
 	if spec.Socket != "" {
 		p.Binds, socket = append(p.Binds, bind{filepath.Dir(spec.Socket), socketDirectoryAt}), filepath.Join(socketDirectoryAt, filepath.Base(spec.Socket))
@@ -75,7 +75,7 @@ func startInNamespace(spec Spec, temporaryHome string, thread *namespaceThread) 
 	if canStartInThread(p) {
 		return thread.start(newCommand(spec, "/", socket, temporaryHome), p, spec.Cgroup)
 	}
-	return startHelper(newCommand(spec, "/", socket, temporaryHome), p, spec.Guard, spec.Cgroup)
+	return startHelper(newCommand(spec, "/", socket, temporaryHome), p, spec, namespace)
 }
 
 // newCommand returns the command without its Path. socket and home are paths as the command sees them, or empty.

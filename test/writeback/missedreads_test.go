@@ -278,6 +278,27 @@ func TestBindMountOfARunMakesNoOtherLinkLeadToTheRoot(t *testing.T) {
 	}
 }
 
+// The executor reads no event by itself, as if each run ended before its first batch.
+func TestShortRunMakesNoOutwardLinkLeadToTheRoot(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Overlay})
+	cluster.Executors[0].BlockAt("reads.before-batch")
+	for _, owner := range []string{"0:0", "54321:54321"} { // The second starts through the namespace helper.
+		for glob, expectedErr := range map[string]error{"/python": nil, "/root": client.ErrConflict} {
+			view := cluster.NewDirectory()
+			w := newWorkspace(t, cluster, "echo 1 > notes; ln -s /usr/bin/python3 python; ln -s "+view+" root")
+			output, exitCode := cluster.RunCLI(cluster.Executors[0], "run", w.name, "--json", "--propose", "--track-reads", glob, "--owner", owner,
+				"--at", view, "--scratch-dir", cluster.NewDirectory(), "--", "cp", "notes", "copy")
+			require.Zero(t, exitCode, output)
+			proposals, err := w.getClient(0).ListCheckpoints(t.Context(), w.name)
+			require.NoError(t, err)
+			w.change("echo 2 > notes")
+			_, err = w.mergeCheckpoint(proposals[0].ID, plain)
+			require.ErrorIs(t, err, expectedErr, "owner %s, glob %s", owner, glob)
+		}
+	}
+}
+
 func TestRebaseMakesOnlyARetargetedAbsoluteLinkStale(t *testing.T) {
 	t.Parallel()
 	w := newWorkspace(t, testcluster.GetShared(t, testcluster.Overlay), "echo 500 > first; echo 50 > second; ln -s /proc/self/cwd/first limit")

@@ -278,10 +278,11 @@ func (r *Record) resolveUpperInodes(reads *Reads) error {
 	return err
 }
 
-// HasGap reports whether a read is known to be missing.
+// HasGap reports whether a read is known to be missing. It first dispatches the queued events, which `run` relies on before it detaches its bind mount.
 func (r *Record) HasGap() bool {
 	processListener.mutex.Lock()
 	defer processListener.mutex.Unlock()
+	processListener.readEvents()
 	return r == nil || r.hasGap
 }
 
