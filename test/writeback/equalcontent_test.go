@@ -57,3 +57,24 @@ func TestUnionNeverJoinsAMoveWhoseTimeChanged(t *testing.T) {
 		require.Equal(t, files{"new.txt": "count=1\n"}, w.readHead())
 	})
 }
+
+func TestFileThatTheExecutorRewroteIsNoCopy(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, script := range []string{"rm a", "mv a c; touch -r b c; mv c b"} {
+			for _, isResumed := range []bool{false, true} {
+				w := newWorkspace(t, cluster, "echo 1 > a; touch -d 2020-01-01 a")
+				r := w.mount(0, "echo work > notes")
+				w.change("echo 1 > b; touch -d 2021-01-01 b")
+				if r.rebase(client.RebaseOptions{}); isResumed {
+					r = w.migrate(r)
+				}
+				r.execute(script)
+				if w.change("echo 2 > b"); script == "rm a" {
+					r.commit(plain)
+				} else {
+					require.Equal(t, []string{"b"}, listConflictPaths(r.failCommit(plain, client.ErrConflict)))
+				}
+			}
+		}
+	})
+}

@@ -3,6 +3,7 @@ package changeset
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
@@ -73,8 +74,7 @@ func (b Baseline) findCopies(ctx context.Context, capture *snapshot.Capture, has
 	}
 	hasSourceSize := func(size int64) bool { return isSourceSize[size] }
 	for _, path := range capture.ListScannedFiles(hasSourceSize) {
-		// A file that replaced an equal one of the same time differs only in its identity.
-		if file := capture.Tree.Get(path); sources[getContentID(file)] != nil && file.Equal(b.Tree.Get(path)) && capture.GetFileID(path) != b.GetID(path) {
+		if file := capture.Tree.Get(path); b.isEqualReplacement(capture, file, sources[getContentID(file)]) {
 			candidates = append(candidates, file)
 		}
 	}
@@ -101,6 +101,18 @@ func (b Baseline) findCopies(ctx context.Context, capture *snapshot.Capture, has
 		}
 	}
 	return append(moves, sources.findArchivedCopies(ctx, capture, slices.DeleteFunc(archives, hasNoCopy))...), ctx.Err()
+}
+
+// isEqualReplacement reports whether one of sources may have replaced file, although its entry is unchanged. Another inode alone is no evidence,
+// because a rebase, a resume and a copy-up give one too. The file must also have the time or the inode of a source.
+func (b Baseline) isEqualReplacement(capture *snapshot.Capture, file manifest.Entry, sources []manifest.Entry) bool {
+	if len(sources) == 0 || !file.Equal(b.Tree.Get(file.Path)) || capture.GetFileID(file.Path) == b.GetID(file.Path) {
+		return false
+	}
+	getOrigin := sync.OnceValue(func() snapshot.FileOrigin { return capture.FindFileOrigin(file.Path) })
+	return slices.ContainsFunc(sources, func(source manifest.Entry) bool {
+		return source.ModifiedNanos == file.ModifiedNanos || getOrigin().ID == b.GetID(source.Path) || getOrigin().BaseID == b.GetID(source.Path)
+	})
 }
 
 // listOriginals returns the sources of which file may be a copy. Without chunks, its content is unknown, and its size and time decide.
