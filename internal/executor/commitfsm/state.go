@@ -118,9 +118,11 @@ func (s State) HasTicket(ticket string) bool { return s.phase != Idle && s.ticke
 // DescribeUnacknowledged returns the outcome, or else the request, of a mount of workspace. It returns nil in Idle.
 func (s State) DescribeUnacknowledged(workspace string) *pb.UnreportedCommit {
 	if response := s.outcome.GetResponse(); s.outcome != nil {
-		return &pb.UnreportedCommit{
-			RequestKey: s.outcome.GetRequestKey(), Workspace: response.GetWorkspace(), Generation: response.GetGeneration(), Replayed: response.GetReplayed(),
+		commit := &pb.UnreportedCommit{RequestKey: s.outcome.GetRequestKey(), Workspace: response.GetWorkspace(), Replayed: response.GetReplayed()}
+		if hasGeneration(s.outcome) {
+			commit.Generation = response.GetGeneration()
 		}
+		return commit
 	}
 	if request := s.request.GetRequest(); s.request != nil {
 		return &pb.UnreportedCommit{RequestKey: request.GetRequestKey(), Workspace: cmp.Or(request.GetToFork(), workspace)}

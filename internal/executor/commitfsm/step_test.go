@@ -110,6 +110,7 @@ func TestErrorsNameOnlyAGenerationThatTheCommitMade(t *testing.T) {
 		require.Equal(t, apierror.AlreadyExists, abortErr.Code)
 		require.Equal(t, expected, abortErr.CommittedGeneration)
 		require.Equal(t, expected, apierror.From(addOutcome(errUnknown, outcome)).CommittedGeneration)
+		require.Equal(t, expected, State{phase: Applied, outcome: outcome}.DescribeUnacknowledged("ws").GetGeneration())
 	}
 }
 
