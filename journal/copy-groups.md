@@ -23,7 +23,7 @@ A rebase asks the same question after it has read the head. The executor then st
 ## Missing evidence
 
 - After a lease has expired and the base is collected, the rows may be gone. A mount in a group then counts as superseded.
-- At format version 3 storage does not check. A whole commit without a merge goes through, as it did. A merge, rebase or `--path` of a mount in a group is `unavailable` until version 4.
+- At format version 3 storage does not check. A whole commit goes through if no other came after its epoch. Any other commit, and a merge or rebase, of a mount in a group is `unavailable` until version 4.
 - An earlier release's commit was checked only by path, so it does not advance the epoch. A mount that made a partial commit of its checkpointed changes under that release is superseded by it.
 - An executor that restarts from an older disk derives the group's ID from the mount's ID and a count that storage has.
 

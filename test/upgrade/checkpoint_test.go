@@ -49,3 +49,37 @@ func TestCheckpointOfTheReleaseIsCommittedOnce(t *testing.T) {
 	_, err := upgraded.Client.Rebase(ctx, earlyWinner, client.RebaseOptions{})
 	require.NoError(t, err)
 }
+
+func TestOnlyOneCopyOfACheckpointCommitsAtFormatVersion3(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{Binary: testcluster.BuildCommit(t, releaseCommit), StorageCount: 1, ExecutorCount: 1})
+	ctx, executor := t.Context(), cluster.Executors[0]
+	cluster.Upgrade(executor)
+	// prepareCopy returns the commit of a copy that has renamed the checkpointed file. The original or an unrelated mount has committed first.
+	prepareCopy := func(workspace string, commitsOriginal bool) func() error {
+		cluster.Create(workspace, "")
+		original := cluster.Mount(executor, workspace, client.MountOptions{}).Path
+		require.NoError(t, os.WriteFile(filepath.Join(original, "draft"), []byte("pay 100"), 0o644))
+		checkpoint, err := executor.Client.Checkpoint(ctx, original, client.CheckpointOptions{})
+		require.NoError(t, err)
+		resumed := cluster.Mount(executor, workspace, client.MountOptions{Checkpoint: checkpoint.ID}).Path
+		require.NoError(t, os.Rename(filepath.Join(resumed, "draft"), filepath.Join(resumed, "payment")))
+		if !commitsOriginal {
+			original = cluster.Mount(executor, workspace, client.MountOptions{}).Path
+			require.NoError(t, os.WriteFile(filepath.Join(original, "unrelated"), nil, 0o644))
+		}
+		_, err = executor.Client.Commit(ctx, original, client.CommitOptions{})
+		require.NoError(t, err)
+		return func() error {
+			_, err := executor.Client.Commit(ctx, resumed, client.CommitOptions{RequestID: "resumed"})
+			return err
+		}
+	}
+	commitLoser, commitWinner := prepareCopy("lost", true), prepareCopy("won", false)
+	require.ErrorIs(t, commitLoser(), client.ErrUnavailable)
+	require.ErrorIs(t, commitWinner(), client.ErrUnavailable)
+
+	cluster.Upgrade(cluster.Storage[0])
+	testcluster.WaitUntil(t, "version 4 fences the loser", func() bool { return client.GetCode(commitLoser()) == client.ErrSuperseded })
+	testcluster.WaitUntil(t, "the winner commits under its request ID", func() bool { return commitWinner() == nil })
+}

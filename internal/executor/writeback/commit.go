@@ -60,6 +60,8 @@ type commit struct {
 	// readPreconditions are those of the last validation of reads.
 	reads             changeset.TrackedReads
 	readPreconditions []*pb.Precondition
+	// hasCopyPrecondition is set by addCopyPrecondition.
+	hasCopyPrecondition bool
 }
 
 // proposal is what one attempt writes, and what its acceptance saves.
@@ -150,7 +152,7 @@ func (c *commit) saveChanges(ctx context.Context) (response *pb.CommitResponse, 
 	if err := c.runSteps(func() error { return l.checkBase(c.changes) }, addPreconditions, func() error { c.addSources(); return nil }); err != nil {
 		return nil, err
 	}
-	checkCopies := l.recoverCopyGroups
+	checkCopies := c.addCopyPrecondition
 	if capture.Selection != nil {
 		checkCopies = l.checkNotSuperseded // Before version 4, storage would accept it unchecked, and the other changes could then be merged twice.
 	}
@@ -175,7 +177,7 @@ func (c *commit) saveChanges(ctx context.Context) (response *pb.CommitResponse, 
 	} else if apierror.HasCode(err, apierror.Conflict) {
 		l.conflictGlobs.recordConflicts(l.workspaceID.Bytes(), apierror.From(err).Conflicts, c.scopes)
 	}
-	return response, c.annotateMoveConflict(err)
+	return response, c.annotateMoveConflict(c.convertCopyConflict(err))
 }
 
 // addSources finds the chunks that storage has already. The old content of the changed paths covers renames,
@@ -287,7 +289,7 @@ func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []
 		Author: c.request.GetAuthor(), Message: c.request.GetMessage(), ReservationId: selectReservationID(payload, reservationID),
 		OutputInputs: c.times.outputInputs, RemovedOutputs: c.times.removedOutputs, HeldReservationId: c.record.GetReservationId(),
 		ChangeSetIds: c.GetCopyGroups().GetIds(), CopyEpoch: c.getCopyEpoch(), RebasedGeneration: c.GetRebased().GetGeneration(),
-		Provisional: c.request.GetProvisional() || c.mayMerge() || len(c.readPreconditions) > 0,
+		Provisional: c.request.GetProvisional() || c.mayMerge() || len(c.readPreconditions) > 0 || c.hasCopyPrecondition,
 		Subject:     access.GetSubject(ctx), ForkMerge: c.proposal.getForkMerge(), SkippedReport: c.newSkippedReport(p),
 	}}
 	if c.record.GetWorkspace().GetForkSource() != nil {

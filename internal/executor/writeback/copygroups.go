@@ -81,6 +81,27 @@ func (l *CommitState) checkNotSuperseded(ctx context.Context) error {
 	return err
 }
 
+// addCopyPrecondition replaces the check of copy groups that storage lacks before version 4. Any commit after the epoch may be another copy's.
+func (c *commit) addCopyPrecondition(ctx context.Context) error {
+	if err := c.recoverCopyGroups(ctx); err != nil || c.getCopyEpoch() == 0 {
+		return err
+	}
+	isActive, err := c.storage.QueryActive(ctx, format.StateVersion4)
+	if c.hasCopyPrecondition = !isActive; c.hasCopyPrecondition {
+		c.preconditions = append(c.preconditions, &pb.Precondition{BaseGeneration: c.getCopyEpoch()})
+	}
+	return err
+}
+
+// convertCopyConflict makes a conflict retryable if addCopyPrecondition may have caused it.
+func (c *commit) convertCopyConflict(err error) error {
+	if !c.hasCopyPrecondition || !apierror.HasCode(err, apierror.Conflict) {
+		return err
+	}
+	return apierror.New(apierror.Unavailable, "a commit of a checkpointed mount after another commit needs format version %d, "+
+		"which becomes active once every storage node is upgraded and running", format.StateVersion4)
+}
+
 // AcceptSuperseded lets the mount commit again if another copy has superseded it.
 func (l *CommitState) AcceptSuperseded(ctx context.Context) error {
 	report, err := l.queryCopyGroups(ctx)
