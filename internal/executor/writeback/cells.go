@@ -53,7 +53,7 @@ func (w *Writer) addAncestors(ctx context.Context, source *pb.CreationSource) er
 
 // CheckNewFork precedes CopyFork. It returns the first result of requestKey, if there is one.
 func (w *Writer) CheckNewFork(ctx context.Context, fork *pb.ForkWorkspace, requestKey string) (*pb.CreateResponse, error) {
-	return w.checkNewWorkspace(ctx, newCreateCommand(&pb.CreateWorkspace{Name: fork.GetName()}, requestKey, DescribeFork(fork)))
+	return w.checkNewWorkspace(ctx, newCreateCommand(&pb.CreateWorkspace{Name: fork.GetName(), IsFork: true}, requestKey, DescribeFork(fork)))
 }
 
 // CopyFork executes fork, whose source is pinned in another cell.

@@ -142,8 +142,10 @@ func (l *CommitState) publishWithoutBase(
 	}
 	_, skipped := l.removeExcluded(capture, changeset.ListContentChanges(manifest.Tree{}, capture.Tree))
 	tree := removeSkippedPaths(capture.Tree, skipped)
+	skipped = append(listSkipped(capture), skipped...)
+	create.SkippedReport = newSkippedReport(command.GetRequestKey(), skipped, noSavedPaths)
 	err := target.publishTree(ctx, create, tree, capture.ReadChunk, nil, func() (isPending bool, err error) {
-		response, err = l.submitFork(ctx, command, append(listSkipped(capture), skipped...), nil)
+		response, err = l.submitFork(ctx, command, skipped, nil)
 		return l.HasPending(), err
 	})
 	return response, err
@@ -220,7 +222,11 @@ func (w *Writer) checkNewWorkspace(ctx context.Context, command *pb.Command) (*p
 		if err != nil {
 			return nil, err
 		} else if result != nil {
-			return NewCreateResponse(result), nil
+			response := NewCreateResponse(result)
+			if !create.GetIsFork() { // A fork leaves nothing out.
+				response.Skipped = listRecordedSkipped(result)
+			}
+			return response, nil
 		}
 	}
 	if existing == nil || existing.GetDeleted() {
@@ -267,6 +273,6 @@ func (w *Writer) publishTree(
 func NewCreateResponse(result *pb.Result) *pb.CreateResponse {
 	return &pb.CreateResponse{
 		Workspace: result.GetWorkspace().GetName(), Generation: result.GetGeneration().GetGeneration(), Replayed: result.GetReplayed(),
-		GenerationId: ComputeGenerationID(result.GetGeneration()), ExpiresNs: result.GetWorkspace().GetExpiresNs(), Skipped: listRecordedSkipped(result),
+		GenerationId: ComputeGenerationID(result.GetGeneration()), ExpiresNs: result.GetWorkspace().GetExpiresNs(),
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"iter"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -17,13 +15,16 @@ import (
 
 const reasonUnrecorded = "%d further paths, which only the first result of this request ID listed"
 
+// reasonNoReport is for a first request before format version 5, or from an earlier release.
+const reasonNoReport = "unknown, because storage has not recorded which paths the first result of this request ID listed"
+
 // skippedEntryBytes bounds what one entry adds to the encoding of its strings, and the report's own fields.
 const skippedEntryBytes = 16
 
 // noSavedPaths is the argument of newSkippedReport for a new workspace.
 func noSavedPaths(func(*pb.SavedPath) bool) {}
 
-// newSkippedReport returns nil if there is nothing to record. The report has only the outermost regenerable paths.
+// newSkippedReport returns nil only without requestKey, so that an empty report differs from none. It has only the outermost regenerable paths.
 func newSkippedReport(requestKey string, skipped []*pb.SkippedPath, savedPaths iter.Seq[*pb.SavedPath]) *pb.SkippedReport {
 	if requestKey == "" {
 		return nil
@@ -54,9 +55,6 @@ func newSkippedReport(requestKey string, skipped []*pb.SkippedPath, savedPaths i
 			}
 		}
 	}
-	if proto.Size(report) == 0 {
-		return nil
-	}
 	return report
 }
 
@@ -68,9 +66,12 @@ func (c *commit) newSkippedReport(p *proposal) *pb.SkippedReport {
 	return newSkippedReport(c.request.GetRequestKey(), slices.Concat(c.skipped, p.skipped), p.savedPaths)
 }
 
-// listRecordedSkipped returns what the first request with the key of result has left out, as far as storage has recorded that.
+// listRecordedSkipped returns what the first request with the key of result has left out. An entry for "." stands for what storage has not recorded.
 func listRecordedSkipped(result *pb.Result) (skipped []*pb.SkippedPath) {
 	report, unlistedCount := result.GetSkippedReport(), uint64(0)
+	if report == nil {
+		return []*pb.SkippedPath{{Path: []byte("."), Reason: reasonNoReport}}
+	}
 	addList := func(list *pb.SkippedList, applies bool) {
 		if !applies {
 			return
