@@ -26,7 +26,7 @@ import (
 )
 
 // An archive is a copy of each deleted source that it contains. Only a file with a known extension is opened, so other outputs cost nothing.
-// If the content of an archive cannot be read to its end, its name decides: NAME.EXTENSION is a copy of each deleted file or directory NAME, or NAME with one extension.
+// If the content of an archive cannot be read to its end, its name decides (indexByName).
 
 const (
 	// spareArchiveBytes is what one search may decode beyond twice the size of the deleted sources.

@@ -8,7 +8,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
@@ -31,7 +30,7 @@ type rotationSearch struct {
 // A fileVersion is a tree with its content.
 type fileVersion struct {
 	manifest.Tree
-	readChunk snapshot.ChunkReader
+	readChunk func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error)
 }
 
 // newStoredVersion is for a FileReader that finds each chunk by its hash.
