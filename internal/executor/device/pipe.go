@@ -39,13 +39,11 @@ func (p messagePipe) receiveRequest(connection int, buffer []byte) (int, error) 
 	return unix.Read(p.reader, buffer)
 }
 
-// sendReply copies reply once: the pipe refers to its pages.
+// sendReply copies reply into the pipe. vmsplice(2) would spare that copy, but the default seccomp profile of Podman denies it.
 func (p messagePipe) sendReply(connection int, reply []byte) error {
-	vector := unix.Iovec{Base: &reply[0]}
-	vector.SetLen(len(reply))
-	length, err := unix.Vmsplice(p.writer, []unix.Iovec{vector}, unix.SPLICE_F_NONBLOCK)
+	length, err := unix.Write(p.writer, reply)
 	if err == nil && length < len(reply) {
-		err = fmt.Errorf("vmsplice took %d of %d bytes", length, len(reply))
+		err = fmt.Errorf("the pipe took %d of %d bytes", length, len(reply))
 	}
 	if err == nil {
 		_, err = unix.Splice(p.reader, nil, connection, nil, length, 0)

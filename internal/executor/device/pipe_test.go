@@ -1,6 +1,7 @@
 package device
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"runtime"
@@ -9,8 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/quillfern/snapws/test/expectedfailure"
 )
 
 // denyVmsplice makes vmsplice fail with EPERM on the calling thread, for the rest of its life.
@@ -31,21 +30,21 @@ func denyVmsplice() error {
 	return nil
 }
 
-func TestReplyFailsIfSeccompDeniesVmsplice(t *testing.T) {
+func TestLargestReplyIsSentIfSeccompDeniesVmsplice(t *testing.T) {
 	pipe, err := newMessagePipe()
 	require.NoError(t, err)
 	defer pipe.close()
 	connection, err := os.Create(t.TempDir() + "/connection")
 	require.NoError(t, err)
 	defer connection.Close()
-	sendReply := func() error { return pipe.sendReply(int(connection.Fd()), []byte("reply")) }
-	require.NoError(t, sendReply())
-	expectedfailure.Run(t, "seccomp-profile-denies-vmsplice", `^operation not permitted$`, func() error {
-		results := make(chan error)
-		go func() {
-			runtime.LockOSThread() // It is never unlocked, so no other goroutine runs under the filter.
-			results <- errors.Join(denyVmsplice(), sendReply())
-		}()
-		return <-results
-	})
+	expected := bytes.Repeat([]byte("0123456789abcdef"), (replyHeaderBytes+maxReadBytes)/16)
+	results := make(chan error)
+	go func() {
+		runtime.LockOSThread() // It is never unlocked, so no other goroutine runs under the filter.
+		results <- errors.Join(denyVmsplice(), pipe.sendReply(int(connection.Fd()), expected))
+	}()
+	require.NoError(t, <-results)
+	actual, err := os.ReadFile(connection.Name())
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual))
 }
