@@ -19,7 +19,7 @@ Most of the slowest runs read a few files, and waited for a whole workspace. `--
 
 `FUSE_NOTIFY_RESEND` repeats requests that the dead server may have handled. An open count would then be wrong, so a file has a set of handles, each named by the ID of its `OPEN` request.
 
-A thread that closes a mount last waits for its readahead, and keeps its process's descriptors open even after `SIGKILL`. The standby would then never see the end of its socket. So the standby makes those closes.
+A thread that closes a mount last waits for its readahead, and keeps its process's descriptors open even after `SIGKILL`. The standby would then never see the end of its socket. So both processes [leave those closes to the exit of a thread](bugs/killed-executor-waits-for-its-readahead.md).
 
 Two gaps remain: a second death before the new standby has the state, which takes one `fork` and `exec`, and a reader that is killed between a resend and the repeat of its `OPEN`, which leaks a handle. The standby's cost was not measured alone.
 

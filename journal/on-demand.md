@@ -52,6 +52,7 @@ the kernel writes when the process ends, and that write sets the file's modifica
 The kernel destroys a mount in the thread that closes it last, and waits there for outstanding readahead. If that is a thread of the executor, and the
 executor is then stopped, the process cannot exit, while only its successor can fetch the content. So an ending mount's descriptor goes to the server, which closes
 it once the reads that were waiting have ended. `TestKilledReaderBlocksNeitherUnmountNorRestart` has the schedule.
+That left two windows, so the server now [holds each layer from its creation](bugs/killed-executor-waits-for-its-readahead.md).
 
 ## Details
 

@@ -36,6 +36,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/session"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/backends"
+	"github.com/quillfern/snapws/internal/executor/snapshot/overlay"
 	"github.com/quillfern/snapws/internal/executor/snapshot/pool"
 	"github.com/quillfern/snapws/internal/executor/spool"
 	"github.com/quillfern/snapws/internal/executor/workspaceapi"
@@ -247,7 +248,8 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.fetcher.Close()) }()
-	if s.backend, err = backends.Open(cmp.Or(config.Backend, "auto"), s.mountDirectory, config.Pool); err != nil {
+	overlayOptions := overlay.Options{Pool: config.Pool, HoldMount: s.devices.HoldMount}
+	if s.backend, err = backends.Open(cmp.Or(config.Backend, "auto"), s.mountDirectory, overlayOptions); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.backend.Close()) }()

@@ -34,6 +34,8 @@ type DeviceRequest struct {
 	//	*DeviceRequest_Fail
 	//	*DeviceRequest_ReleaseSegmentId
 	//	*DeviceRequest_CloseMount
+	//	*DeviceRequest_AddHoldId
+	//	*DeviceRequest_ReleaseHoldId
 	Operation     isDeviceRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -137,6 +139,24 @@ func (x *DeviceRequest) GetCloseMount() bool {
 	return false
 }
 
+func (x *DeviceRequest) GetAddHoldId() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*DeviceRequest_AddHoldId); ok {
+			return x.AddHoldId
+		}
+	}
+	return 0
+}
+
+func (x *DeviceRequest) GetReleaseHoldId() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*DeviceRequest_ReleaseHoldId); ok {
+			return x.ReleaseHoldId
+		}
+	}
+	return 0
+}
+
 type isDeviceRequest_Operation interface {
 	isDeviceRequest_Operation()
 }
@@ -166,8 +186,17 @@ type DeviceRequest_ReleaseSegmentId struct {
 }
 
 type DeviceRequest_CloseMount struct {
-	// With the descriptor of a mount, which the server closes once the reads that wait now have ended.
+	// With the descriptor of a mount, which the server closes once the reads that wait now have ended. For a server without supports_holds.
 	CloseMount bool `protobuf:"varint,7,opt,name=close_mount,json=closeMount,proto3,oneof"`
+}
+
+type DeviceRequest_AddHoldId struct {
+	// With a descriptor that refers to a mount, and the executor's pidfd. The server keeps them at least until release_hold_id, or that process's exit.
+	AddHoldId uint64 `protobuf:"varint,8,opt,name=add_hold_id,json=addHoldId,proto3,oneof"`
+}
+
+type DeviceRequest_ReleaseHoldId struct {
+	ReleaseHoldId uint64 `protobuf:"varint,9,opt,name=release_hold_id,json=releaseHoldId,proto3,oneof"`
 }
 
 func (*DeviceRequest_ReadTimeoutNs) isDeviceRequest_Operation() {}
@@ -182,6 +211,10 @@ func (*DeviceRequest_ReleaseSegmentId) isDeviceRequest_Operation() {}
 
 func (*DeviceRequest_CloseMount) isDeviceRequest_Operation() {}
 
+func (*DeviceRequest_AddHoldId) isDeviceRequest_Operation() {}
+
+func (*DeviceRequest_ReleaseHoldId) isDeviceRequest_Operation() {}
+
 // From the server.
 type DeviceEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -195,7 +228,9 @@ type DeviceEvent struct {
 	//	*DeviceEvent_CompleteId
 	Event isDeviceEvent_Event `protobuf_oneof:"event"`
 	// With ready: the death of one process of the server fails no read.
-	HasStandby    bool `protobuf:"varint,7,opt,name=has_standby,json=hasStandby,proto3" json:"has_standby,omitempty"`
+	HasStandby bool `protobuf:"varint,7,opt,name=has_standby,json=hasStandby,proto3" json:"has_standby,omitempty"`
+	// With ready: the server knows add_hold_id.
+	SupportsHolds bool `protobuf:"varint,8,opt,name=supports_holds,json=supportsHolds,proto3" json:"supports_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +329,13 @@ func (x *DeviceEvent) GetCompleteId() []byte {
 func (x *DeviceEvent) GetHasStandby() bool {
 	if x != nil {
 		return x.HasStandby
+	}
+	return false
+}
+
+func (x *DeviceEvent) GetSupportsHolds() bool {
+	if x != nil {
+		return x.SupportsHolds
 	}
 	return false
 }
@@ -551,7 +593,9 @@ type StandbyRecord struct {
 	//	*StandbyRecord_OpenedHandle
 	//	*StandbyRecord_ReleasedHandle
 	//	*StandbyRecord_IsRemoved
-	//	*StandbyRecord_HoldMount
+	//	*StandbyRecord_AddedHoldId
+	//	*StandbyRecord_ReleasedHoldId
+	//	*StandbyRecord_ClosedHoldId
 	Change        isStandbyRecord_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -691,13 +735,31 @@ func (x *StandbyRecord) GetIsRemoved() bool {
 	return false
 }
 
-func (x *StandbyRecord) GetHoldMount() bool {
+func (x *StandbyRecord) GetAddedHoldId() uint64 {
 	if x != nil {
-		if x, ok := x.Change.(*StandbyRecord_HoldMount); ok {
-			return x.HoldMount
+		if x, ok := x.Change.(*StandbyRecord_AddedHoldId); ok {
+			return x.AddedHoldId
 		}
 	}
-	return false
+	return 0
+}
+
+func (x *StandbyRecord) GetReleasedHoldId() uint64 {
+	if x != nil {
+		if x, ok := x.Change.(*StandbyRecord_ReleasedHoldId); ok {
+			return x.ReleasedHoldId
+		}
+	}
+	return 0
+}
+
+func (x *StandbyRecord) GetClosedHoldId() uint64 {
+	if x != nil {
+		if x, ok := x.Change.(*StandbyRecord_ClosedHoldId); ok {
+			return x.ClosedHoldId
+		}
+	}
+	return 0
 }
 
 type isStandbyRecord_Change interface {
@@ -748,9 +810,17 @@ type StandbyRecord_IsRemoved struct {
 	IsRemoved bool `protobuf:"varint,11,opt,name=is_removed,json=isRemoved,proto3,oneof"`
 }
 
-type StandbyRecord_HoldMount struct {
-	// If true, with the descriptor of an ending mount. False closes the mounts that are held.
-	HoldMount bool `protobuf:"varint,12,opt,name=hold_mount,json=holdMount,proto3,oneof"`
+type StandbyRecord_AddedHoldId struct {
+	// With the descriptors of the request.
+	AddedHoldId uint64 `protobuf:"varint,13,opt,name=added_hold_id,json=addedHoldId,proto3,oneof"`
+}
+
+type StandbyRecord_ReleasedHoldId struct {
+	ReleasedHoldId uint64 `protobuf:"varint,14,opt,name=released_hold_id,json=releasedHoldId,proto3,oneof"`
+}
+
+type StandbyRecord_ClosedHoldId struct {
+	ClosedHoldId uint64 `protobuf:"varint,15,opt,name=closed_hold_id,json=closedHoldId,proto3,oneof"`
 }
 
 func (*StandbyRecord_Instance) isStandbyRecord_Change() {}
@@ -773,7 +843,11 @@ func (*StandbyRecord_ReleasedHandle) isStandbyRecord_Change() {}
 
 func (*StandbyRecord_IsRemoved) isStandbyRecord_Change() {}
 
-func (*StandbyRecord_HoldMount) isStandbyRecord_Change() {}
+func (*StandbyRecord_AddedHoldId) isStandbyRecord_Change() {}
+
+func (*StandbyRecord_ReleasedHoldId) isStandbyRecord_Change() {}
+
+func (*StandbyRecord_ClosedHoldId) isStandbyRecord_Change() {}
 
 type StandbyInstance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -832,7 +906,7 @@ var File_device_proto protoreflect.FileDescriptor
 
 const file_device_proto_rawDesc = "" +
 	"\n" +
-	"\fdevice.proto\x12\tsnapws.v1\"\xbb\x02\n" +
+	"\fdevice.proto\x12\tsnapws.v1\"\x87\x03\n" +
 	"\rDeviceRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12(\n" +
 	"\x0fread_timeout_ns\x18\x02 \x01(\x03H\x00R\rreadTimeoutNs\x12,\n" +
@@ -841,8 +915,10 @@ const file_device_proto_rawDesc = "" +
 	"\x04fail\x18\x05 \x01(\v2\x16.snapws.v1.DeviceRangeH\x00R\x04fail\x12.\n" +
 	"\x12release_segment_id\x18\x06 \x01(\fH\x00R\x10releaseSegmentId\x12!\n" +
 	"\vclose_mount\x18\a \x01(\bH\x00R\n" +
-	"closeMountB\v\n" +
-	"\toperation\"\x95\x02\n" +
+	"closeMount\x12 \n" +
+	"\vadd_hold_id\x18\b \x01(\x04H\x00R\taddHoldId\x12(\n" +
+	"\x0frelease_hold_id\x18\t \x01(\x04H\x00R\rreleaseHoldIdB\v\n" +
+	"\toperation\"\xbc\x02\n" +
 	"\vDeviceEvent\x12\x18\n" +
 	"\x06ticket\x18\x01 \x01(\x04H\x00R\x06ticket\x128\n" +
 	"\tinherited\x18\x02 \x01(\v2\x18.snapws.v1.DeviceSegmentH\x00R\tinherited\x12\x16\n" +
@@ -853,7 +929,8 @@ const file_device_proto_rawDesc = "" +
 	"\vcomplete_id\x18\x06 \x01(\fH\x00R\n" +
 	"completeId\x12\x1f\n" +
 	"\vhas_standby\x18\a \x01(\bR\n" +
-	"hasStandbyB\a\n" +
+	"hasStandby\x12%\n" +
+	"\x0esupports_holds\x18\b \x01(\bR\rsupportsHoldsB\a\n" +
 	"\x05event\"n\n" +
 	"\rDeviceSegment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
@@ -869,7 +946,7 @@ const file_device_proto_rawDesc = "" +
 	"\vSegmentPlan\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
-	"\x05sizes\x18\x03 \x03(\rR\x05sizes\"\x81\x04\n" +
+	"\x05sizes\x18\x03 \x03(\rR\x05sizes\"\xec\x04\n" +
 	"\rStandbyRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x128\n" +
 	"\binstance\x18\x02 \x01(\v2\x1a.snapws.v1.StandbyInstanceH\x00R\binstance\x12)\n" +
@@ -884,10 +961,12 @@ const file_device_proto_rawDesc = "" +
 	"\x0freleased_handle\x18\n" +
 	" \x01(\x04H\x00R\x0ereleasedHandle\x12\x1f\n" +
 	"\n" +
-	"is_removed\x18\v \x01(\bH\x00R\tisRemoved\x12\x1f\n" +
-	"\n" +
-	"hold_mount\x18\f \x01(\bH\x00R\tholdMountB\b\n" +
-	"\x06change\"D\n" +
+	"is_removed\x18\v \x01(\bH\x00R\tisRemoved\x12$\n" +
+	"\radded_hold_id\x18\r \x01(\x04H\x00R\vaddedHoldId\x12*\n" +
+	"\x10released_hold_id\x18\x0e \x01(\x04H\x00R\x0ereleasedHoldId\x12&\n" +
+	"\x0eclosed_hold_id\x18\x0f \x01(\x04H\x00R\fclosedHoldIdB\b\n" +
+	"\x06changeJ\x04\b\f\x10\rR\n" +
+	"hold_mount\"D\n" +
 	"\x0fStandbyInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\finit_request\x18\x02 \x01(\fR\vinitRequestB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
@@ -942,6 +1021,8 @@ func file_device_proto_init() {
 		(*DeviceRequest_Fail)(nil),
 		(*DeviceRequest_ReleaseSegmentId)(nil),
 		(*DeviceRequest_CloseMount)(nil),
+		(*DeviceRequest_AddHoldId)(nil),
+		(*DeviceRequest_ReleaseHoldId)(nil),
 	}
 	file_device_proto_msgTypes[1].OneofWrappers = []any{
 		(*DeviceEvent_Ticket)(nil),
@@ -962,7 +1043,9 @@ func file_device_proto_init() {
 		(*StandbyRecord_OpenedHandle)(nil),
 		(*StandbyRecord_ReleasedHandle)(nil),
 		(*StandbyRecord_IsRemoved)(nil),
-		(*StandbyRecord_HoldMount)(nil),
+		(*StandbyRecord_AddedHoldId)(nil),
+		(*StandbyRecord_ReleasedHoldId)(nil),
+		(*StandbyRecord_ClosedHoldId)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

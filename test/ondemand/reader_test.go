@@ -131,13 +131,13 @@ func (f *fixture) requireExit(processes []*process, exitCodes ...int) {
 		case <-p.exited:
 			require.Contains(f, exitCodes, p.ProcessState.ExitCode(), "%q: %.2000s", p.Args, &p.output)
 		case <-timeout:
-			require.FailNow(f, "a process does not exit", "%q waits in %s", p.Args, p.readStacks())
+			require.FailNow(f, "a process does not exit", "%q waits in %s", p.Args, readStacks(p.Process.Pid))
 		}
 	}
 }
 
-func (p *process) readStacks() (stacks []byte) {
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stack", p.Process.Pid)) // The pattern is valid.
+func readStacks(processID int) (stacks []byte) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stack", processID)) // The pattern is valid.
 	for _, path := range paths {
 		stack, _ := os.ReadFile(path) // The thread may have ended.
 		stacks = append(stacks, stack...)
@@ -159,7 +159,7 @@ func (f *fixture) waitUntilBlockedIn(functionPrefix string, processes ...*proces
 			if !p.isRunning() {
 				require.FailNow(f, "a process exited without its content", "%q: %s", p.Args, &p.output)
 			}
-			stacks := p.readStacks()
+			stacks := readStacks(p.Process.Pid)
 			return bytes.Contains(stacks, []byte("folio_wait_bit")) && bytes.Contains(stacks, []byte("filemap_")) && bytes.Contains(stacks, []byte(functionPrefix))
 		})
 	}

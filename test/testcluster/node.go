@@ -203,9 +203,6 @@ func (n *Node) shutDown() {
 	if runNode != nil {
 		n.Stop()
 	} else {
-		if n.Client != nil {
-			n.KillDeviceServer() // No successor will serve a pending readahead: journal/bugs/killed-executor-waits-for-its-readahead.md.
-		}
 		n.Kill()
 	}
 	if n.Client != nil {

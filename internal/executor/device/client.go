@@ -235,15 +235,6 @@ func (c *Client) ReleaseSegment(segmentID ID) {
 	}
 }
 
-// CloseMount makes the server keep an ending mount until the reads that wait now have ended. The kernel destroys a mount in
-// the thread that closes it last, and waits there for its readahead. In this process, that thread would keep it from
-// exiting, while only its successor could fetch the content.
-func (c *Client) CloseMount(descriptor int) {
-	if session := c.getSession(); session != nil {
-		session.sendRequest(&pb.DeviceRequest{Operation: &pb.DeviceRequest_CloseMount{CloseMount: true}}, descriptor)
-	}
-}
-
 // Synchronize returns once every failure before the call is recorded, including the loss of the server.
 func (c *Client) Synchronize(ctx context.Context) error {
 	if session := c.getSession(); session != nil {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/format/id"
@@ -27,8 +26,6 @@ const (
 	// firstConnectionTimeout ends a server whose executor died before it connected.
 	firstConnectionTimeout = time.Minute
 	lockRetryInterval      = 5 * time.Millisecond
-	// maxClosingMounts bounds the threads that wait for the kernel to destroy a mount.
-	maxClosingMounts = 128
 )
 
 var errNoSource = errors.New("the executor cannot fetch its content")
@@ -65,10 +62,7 @@ type server struct {
 	fuse, root, lock, listener *os.File
 	initRequest                []byte
 	standbyArguments           []string
-	// closeMutex serializes closeMounts. It is taken before mutex.
-	closeMutex sync.Mutex
-	closes     errgroup.Group
-	drops      chan region
+	drops                      chan region
 	// idle is closed once the server has no executor and no segment. It then accepts neither.
 	idle chan struct{}
 
@@ -78,6 +72,7 @@ type server struct {
 	lastNodeID  uint64
 	readTimeout time.Duration
 	executor    *connection
+	holds       map[uint64]*hold
 	// isGreeting is set until executor has the inherited segments. A standby could not continue that handshake.
 	isGreeting bool
 	standby    *standby
@@ -92,12 +87,11 @@ type ServerConfig struct {
 }
 
 func newServer(config ServerConfig) *server {
-	s := &server{
+	return &server{
 		directory: directory(config.Directory), standbyArguments: config.StandbyArguments, idle: make(chan struct{}), drops: make(chan region, dropQueueLength),
 		segments: map[ID]*segment{}, nodes: map[uint64]*segment{}, lastNodeID: fuse.FUSE_ROOT_ID, readTimeout: DefaultReadTimeout,
+		holds: map[uint64]*hold{},
 	}
-	s.closes.SetLimit(maxClosingMounts)
-	return s
 }
 
 // Serve runs the device server of a directory until no executor is connected and no virtual file is open.
@@ -284,7 +278,7 @@ func (s *server) sendHandshake(executor *connection) error {
 }
 
 func (s *server) sendReady(executor *connection) error {
-	event := &pb.DeviceEvent{Event: &pb.DeviceEvent_Ready{Ready: s.instanceID.Bytes()}, HasStandby: s.standbyArguments != nil}
+	event := &pb.DeviceEvent{Event: &pb.DeviceEvent_Ready{Ready: s.instanceID.Bytes()}, HasStandby: s.standbyArguments != nil, SupportsHolds: true}
 	return executor.sendMessage(event, int(s.root.Fd()))
 }
 
@@ -335,9 +329,14 @@ func (s *server) handleRequest(executor *connection) error {
 	if err != nil {
 		return err
 	}
-	if request.GetCloseMount() { // The socket must not have the mount's last reference.
+	if added, ok := request.GetOperation().(*pb.DeviceRequest_AddHoldId); ok {
+		return s.addHold(executor, added.AddHoldId, files)
+	} else if request.GetCloseMount() { // An executor of release 6d97976 sends it. The socket must not have the mount's last reference.
 		err = executor.discardMessage()
-		s.closeAfterWaiters(files)
+		go func() {
+			s.waitForPendingReads()
+			closeMounts(files)
+		}()
 		return err
 	}
 	s.mutex.Lock()
@@ -347,6 +346,8 @@ func (s *server) handleRequest(executor *connection) error {
 		s.replicateReadTimeout()
 	case *pb.DeviceRequest_Add:
 		files = s.addSegment(operation.Add, files)
+	case *pb.DeviceRequest_ReleaseHoldId:
+		s.releaseHold(operation.ReleaseHoldId)
 	case *pb.DeviceRequest_Fill:
 		if v := s.findSegment(operation.Fill.GetSegmentId()); v != nil {
 			v.presence.addRange(operation.Fill.GetOffset(), operation.Fill.GetLength())
@@ -398,20 +399,4 @@ func (s *server) insertSegment(segmentID ID, nodeID uint64, added *pb.DeviceSegm
 	v.presence, v.servedBytes, v.handles = make(Presence, (v.size/blockSize+7)/8), make([]int64, v.size/regionBytes+1), map[uint64]struct{}{}
 	s.segments[v.id], s.nodes[v.nodeID] = v, v
 	return v
-}
-
-// closeAfterWaiters keeps mounts until the reads that wait now have ended. See Client.CloseMount.
-func (s *server) closeAfterWaiters(mounts []*os.File) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var waiters []*waiter
-	for _, v := range s.segments {
-		waiters = append(waiters, v.waiters...)
-	}
-	go func() {
-		for _, w := range waiters {
-			<-w.done
-		}
-		s.closeMounts(mounts)
-	}()
 }

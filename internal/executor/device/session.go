@@ -24,11 +24,11 @@ var errDisconnected = apierror.New(apierror.Unavailable, "the connection to the 
 // Session is a connection to one instance of the server.
 type Session struct {
 	// ServerID is the instance.
-	ServerID   ID
-	client     *Client
-	connection *connection
-	root       *os.File
-	hasStandby bool
+	ServerID                  ID
+	client                    *Client
+	connection                *connection
+	root                      *os.File
+	hasStandby, supportsHolds bool
 	// ctx ends with the connection.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -95,7 +95,7 @@ func (s *Session) readHandshake(deadline time.Time) (inherited []Inherited, err 
 			}
 		case event.GetReady() != nil && len(files) == 1:
 			s.ServerID, err = id.FromBytes[ID](event.GetReady())
-			s.root, s.hasStandby, files = files[0], event.GetHasStandby(), nil
+			s.root, s.hasStandby, s.supportsHolds, files = files[0], event.GetHasStandby(), event.GetSupportsHolds(), nil
 		default:
 			s.handleEvent(&event)
 		}

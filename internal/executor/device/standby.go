@@ -28,7 +28,7 @@ import (
 // Invariants:
 //   - A change is in the standby's socket before the kernel or the executor can observe it.
 //   - A request of the executor stays in its socket until then, and a repeated request of either side changes nothing.
-//   - A server never blocks in the last close of a mount while it has a standby, which could otherwise not see it die.
+//   - Neither process closes a mount except with closeMounts, so a kill always closes its descriptors.
 const (
 	// standbyBufferBytes holds the records of several seconds, so a starting or descheduled standby delays no read.
 	standbyBufferBytes = 16 << 20
@@ -98,6 +98,9 @@ func (s *server) replicateState() {
 		}
 	}
 	s.replicateExecutor()
+	for holdID, h := range s.holds {
+		s.replicateHold(holdID, h)
+	}
 	s.replicateReadTimeout()
 	s.replicate(&pb.StandbyRecord{Change: &pb.StandbyRecord_IsSynchronized{IsSynchronized: true}})
 }
@@ -160,25 +163,6 @@ func (s *server) startStandby(ctx context.Context) (wait func() error, _ error) 
 	}, nil
 }
 
-// closeMounts leaves the last close to the standby, if there is one.
-func (s *server) closeMounts(mounts []*os.File) {
-	s.closeMutex.Lock()
-	defer s.closeMutex.Unlock()
-	s.mutex.Lock()
-	for _, mount := range mounts {
-		s.replicate(&pb.StandbyRecord{Change: &pb.StandbyRecord_HoldMount{HoldMount: true}}, int(mount.Fd()))
-	}
-	hasStandby := s.standby != nil
-	if s.mutex.Unlock(); !hasStandby {
-		s.closes.Go(func() error { closeFiles(mounts); return nil })
-		return
-	}
-	closeFiles(mounts)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.replicate(&pb.StandbyRecord{Change: &pb.StandbyRecord_HoldMount{HoldMount: false}})
-}
-
 // ServeStandby follows the server that started this process with its socket as standard input, and takes its place when it dies.
 func ServeStandby(config ServerConfig) error {
 	connection, err := newFileConnection(os.Stdin)
@@ -206,7 +190,6 @@ type replica struct {
 	*server
 	isSynchronized bool
 	executorSocket *os.File
-	heldMounts     []*os.File
 }
 
 // applyRecord trusts record, which the same executable has sent.
@@ -241,17 +224,13 @@ func (r *replica) applyRecord(record *pb.StandbyRecord, files []*os.File) {
 		delete(r.segments, v.id)
 		delete(r.nodes, v.nodeID)
 		go closeFiles([]*os.File{v.file, v.plan})
-	case *pb.StandbyRecord_HoldMount:
-		if r.heldMounts = append(r.heldMounts, files...); !change.HoldMount {
-			r.closeHeldMounts()
-		}
+	case *pb.StandbyRecord_AddedHoldId:
+		r.holds[change.AddedHoldId] = &hold{mount: files[0], process: files[1]}
+	case *pb.StandbyRecord_ReleasedHoldId:
+		r.releaseHold(change.ReleasedHoldId)
+	case *pb.StandbyRecord_ClosedHoldId:
+		r.closeHold(change.ClosedHoldId)
 	}
-}
-
-func (r *replica) closeHeldMounts() {
-	mounts := r.heldMounts
-	r.heldMounts = nil
-	go r.closes.Go(func() error { closeFiles(mounts); return nil })
 }
 
 func (r *replica) takeOver() (err error) {
@@ -269,7 +248,6 @@ func (r *replica) takeOver() (err error) {
 	if _, err := unix.Write(loop.connection, unsafe.Slice((*byte)(unsafe.Pointer(&notification)), replyHeaderBytes)); err != nil {
 		return os.NewSyscallError("FUSE_NOTIFY_RESEND", err)
 	}
-	r.closeHeldMounts()
 	for _, v := range r.segments {
 		v.isComplete = !v.isRetained && v.presence.HasRange(0, v.size)
 		r.announceComplete(v)
@@ -279,6 +257,9 @@ func (r *replica) takeOver() (err error) {
 	}
 	if err := r.directory.startExitRecorder(); err != nil {
 		slog.Error("cannot record the time of this server's end", "error", err) // The predecessor's time errs on the safe side.
+	}
+	for holdID, h := range maps.Clone(r.holds) {
+		go r.closeHoldAfterUse(holdID, h)
 	}
 	return r.run(loop)
 }

@@ -269,6 +269,7 @@ func retryTransient(ctx context.Context, attempt func() error) error {
 
 // handleMiss is the device.MissHandler.
 func (f *Fetcher) handleMiss(ctx context.Context, segmentID id.Segment, offset, length int64) error {
+	failpoint.Reach("fetch.before-miss")
 	owner, found := f.segmentOwners.Load(segmentID)
 	if !found {
 		// The segment is complete, and the server has been told, or no mount uses it.

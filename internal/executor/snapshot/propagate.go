@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/platform/osthread"
 )
 
 // PropagateMount attaches a clone of the mount at path in the caller's mount namespace, if that has path's parent but has not received the mount.
@@ -32,7 +33,7 @@ func (c Credentials) PropagateMount(path string) error {
 		return NewPathError("clone the mount at", path, err)
 	}
 	defer unix.Close(clone)
-	return runOnDisposableThread(func() error {
+	return osthread.RunDisposable(func() error {
 		err := errors.Join(unix.Unshare(unix.CLONE_FS), unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNS), unix.Fchdir(parent))
 		if err == nil {
 			_ = unix.Unmount(name, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW) // Only a rebase finds an earlier clone.
@@ -50,19 +51,4 @@ func isSameFile(directory int, name, path string) bool {
 	var first, second unix.Stat_t
 	err := errors.Join(unix.Fstatat(directory, name, &first, unix.AT_SYMLINK_NOFOLLOW), unix.Lstat(path, &second))
 	return err == nil && first.Dev == second.Dev && first.Ino == second.Ino
-}
-
-// runOnDisposableThread calls function on a thread that exits afterwards. That excludes the main thread, which cannot exit.
-func runOnDisposableThread(function func() error) error {
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		if unix.Gettid() == os.Getpid() {
-			defer runtime.UnlockOSThread()
-			result <- runOnDisposableThread(function)
-		} else {
-			result <- function()
-		}
-	}()
-	return <-result
 }

@@ -49,7 +49,7 @@ type Base interface {
 	FindTree(digest manifest.Digest) (manifest.Tree, bool)
 	// ReadChunk returns the verified content of a chunk, and fetches it if necessary.
 	ReadChunk(ctx context.Context, ref chunk.Ref, buffer []byte) ([]byte, error)
-	// HandOverMount is told the descriptor of a mount that is about to end, whose readahead may still wait for chunks.
+	// HandOverMount gives a device server of release 6d97976 the descriptor of a mount that is about to end, whose readahead may still wait for chunks.
 	HandOverMount(descriptor int)
 	// HasSegmentFile reports whether a new mount of this base may read from the segment.
 	HasSegmentFile(segmentPath string) bool

@@ -12,7 +12,6 @@ import (
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/overlay"
 	"github.com/quillfern/snapws/internal/executor/snapshot/plaincopy"
-	"github.com/quillfern/snapws/internal/executor/snapshot/pool"
 	"github.com/quillfern/snapws/internal/executor/snapshot/statedir"
 )
 
@@ -21,7 +20,7 @@ const Auto = "auto"
 
 // Open opens the named backend, which keeps its state under directory.
 // An error matches overlay.ErrUnsupported if the overlay backend cannot work here.
-func Open(name, directory string, poolOptions pool.Options) (snapshot.Backend, error) {
+func Open(name, directory string, overlayOptions overlay.Options) (snapshot.Backend, error) {
 	if name != Auto && name != overlay.Name && name != plaincopy.Name {
 		return nil, apierror.New(apierror.InvalidArgument, "backend %q is not one of auto, overlay and copy", name)
 	}
@@ -46,7 +45,7 @@ func Open(name, directory string, poolOptions pool.Options) (snapshot.Backend, e
 		}
 	}
 	if name != plaincopy.Name {
-		backend, err := overlay.Open(filepath.Join(directory, overlay.Name), overlay.Options{Pool: poolOptions})
+		backend, err := overlay.Open(filepath.Join(directory, overlay.Name), overlayOptions)
 		if err == nil {
 			return backend, nil
 		} else if name == overlay.Name || !errors.Is(err, overlay.ErrUnsupported) || apierror.HasCode(err, apierror.NoSpace) {

@@ -168,11 +168,11 @@ func (f *fixture) open() {
 	var err error
 	switch f.variant {
 	case variantCopy:
-		backend, err = Open("copy", f.getPath("state"), poolOptions)
+		backend, err = Open("copy", f.getPath("state"), overlay.Options{Pool: poolOptions})
 	case variantLoop:
 		backend, err = overlay.Open(f.getPath("state", "overlay"), overlay.Options{Pool: poolOptions, ForceLoopDevices: true})
 	default:
-		backend, err = Open("overlay", f.getPath("state"), poolOptions)
+		backend, err = Open("overlay", f.getPath("state"), overlay.Options{Pool: poolOptions})
 	}
 	if errors.Is(err, overlay.ErrUnsupported) && os.Getenv("SNAPWS_REQUIRE_OVERLAY") != "1" {
 		f.Skip(err)

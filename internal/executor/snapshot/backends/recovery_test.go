@@ -20,6 +20,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/snapshot/overlay"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
@@ -205,9 +206,9 @@ func TestStoredCopyRecord(t *testing.T) {
 	f := newFixture(t, variantCopy)
 	mount := f.mount(f.createBase("echo 1 >file"))
 	f.stop()
-	_, err := Open("overlay", f.getPath("state"), poolOptions)
+	_, err := Open("overlay", f.getPath("state"), overlay.Options{Pool: poolOptions})
 	require.ErrorContains(t, err, "unmount them before switching")
-	_, err = Open("other", f.getPath("state"), poolOptions)
+	_, err = Open("other", f.getPath("state"), overlay.Options{Pool: poolOptions})
 	f.requireCode(err, apierror.InvalidArgument)
 
 	path := f.getPath("state/copy/mounts", mount.ID.String(), "record.json")

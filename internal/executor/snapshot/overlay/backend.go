@@ -71,6 +71,8 @@ type Options struct {
 	// off; turn it on to test that path. journal/lower-layer.md has its cost.
 	ForceLoopDevices bool
 	Pool             pool.Options
+	// HoldMount may be nil if no base has virtual files.
+	HoldMount MountHolder
 }
 
 // background runs the work that would otherwise delay a request.
@@ -86,13 +88,14 @@ type background struct {
 	redirects sync.WaitGroup
 }
 
-func (b *background) closeMount(descriptor int) {
-	b.closes.Go(func() error { return unix.Close(descriptor) })
+// closeMount takes the references of held.
+func (b *background) closeMount(descriptor int, held ...*hold) {
+	b.closes.Go(func() error { return holds(held).closeAndRelease(descriptor) })
 }
 
-// closeOverlay closes the last descriptor of a writable overlay.
-func (b *background) closeOverlay(descriptor int) {
-	b.syncs.Go(func() error { return unix.Close(descriptor) })
+// closeOverlay closes the last descriptor of a writable overlay. It takes the references of held.
+func (b *background) closeOverlay(descriptor int, held ...*hold) {
+	b.syncs.Go(func() error { return holds(held).closeAndRelease(descriptor) })
 }
 
 // Backend implements snapshot.Backend.
@@ -153,7 +156,7 @@ func Open(directory string, options Options) (*Backend, error) {
 	b.background.syncs.SetLimit(128) // A frozen overlay takes two slots, and one thread.
 	b.background.merges.SetLimit(2)
 	usesLoopDevices := options.ForceLoopDevices || failpoint.Override("overlay.loop-devices", 0) == 1
-	b.layers = newLayerCache(&layerFactory{directory: directory, usesLoopDevices: usesLoopDevices, background: &b.background})
+	b.layers = newLayerCache(&layerFactory{directory: directory, usesLoopDevices: usesLoopDevices, holdMount: options.HoldMount, background: &b.background})
 	b.namespaces, _ = simplelru.NewLRU(maxOwnerCount, func(_ owner, namespace *os.File) { namespace.Close() }) // The size is positive.
 	if err = cmp.Or(b.openSafeMounts(), checkFileHandles()); err == nil {
 		if err = b.probe(); err != nil && !b.layers.usesLoopDevices {
@@ -237,7 +240,7 @@ func (b *Backend) removeEndedMounts() (replacedPins []endedPin, _ error) {
 			// A source that was cut may be another executor's.
 			if !b.hasState(mountID) && (len(b.mountsPath) <= 220 || slices.Contains(b.state.InheritedIDs, mountID)) {
 				if isReplaced[mountID] {
-					replacedPins = appendPin(replacedPins, b.inherited[mountID])
+					replacedPins = b.appendPin(replacedPins, b.inherited[mountID])
 				}
 				if err := detachDevice(entry.Mountpoint, b.inherited[mountID].device); err != nil {
 					slog.Warn("cannot detach an ended mount", "path", entry.Mountpoint, "error", err)
@@ -249,11 +252,11 @@ func (b *Backend) removeEndedMounts() (replacedPins []endedPin, _ error) {
 }
 
 // appendPin appends a detached clone of attached, unless that has left its path.
-func appendPin(pins []endedPin, attached kernelMount) []endedPin {
+func (b *Backend) appendPin(pins []endedPin, attached kernelMount) []endedPin {
 	if root, err := openDevice(attached.path, attached.device); err == nil {
 		defer unix.Close(root)
 		if pin, err := cloneMount(root); err == nil {
-			return append(pins, endedPin{descriptor: pin})
+			return append(pins, endedPin{descriptor: pin, holds: b.layers.holdMount.holdInherited(pin)})
 		}
 	}
 	return pins
@@ -371,6 +374,9 @@ func (b *Backend) RemoveUnrecovered(keep func(id.Mount) bool) error {
 // Discard implements snapshot.Backend.
 func (b *Backend) Discard(mountID id.Mount, path string) error {
 	if inherited, ok := b.inherited[mountID]; ok {
+		for _, pin := range b.appendPin(nil, inherited) {
+			defer pin.close() //nolint:errcheck // The descriptor is valid.
+		}
 		if err := errors.Join(detachDevice(path, inherited.device), detachDevice(inherited.path, inherited.device)); err != nil {
 			return err
 		}

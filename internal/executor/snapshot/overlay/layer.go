@@ -49,6 +49,8 @@ type layer struct {
 	segmentPages, wrapperPages pageDropper
 	imagePages                 *recycledImage
 	mount                      int
+	// holds is empty unless the image has virtual files.
+	holds holds
 	// imageFiles starts with the image. The others are the wrappers' image and the converted indexes.
 	imageFiles []*imageFile
 	// loopDevice is the image's device if loop devices are in use.
@@ -108,6 +110,7 @@ type layerFactory struct {
 	switchesVirtualFiles bool
 	// redirectsChunks is set if the kernel has passed checkRedirect.
 	redirectsChunks bool
+	holdMount       MountHolder
 	recycler        pageRecycler
 	background      *background
 }
@@ -227,7 +230,12 @@ func (f *layerFactory) mountImage(l *layer, deviceNames []string, source snapsho
 		}
 		options, key = append(options, key+name), "device="
 	}
-	l.mount, err = mountapi.CreateMount("erofs", options, mountapi.SafeAttributes)
+	if l.mount, err = mountapi.CreateMount("erofs", options, mountapi.SafeAttributes); err != nil || l.deviceServer.IsZero() {
+		return err
+	}
+	if l.holds, err = f.holdMount.createHold(l.mount); err != nil {
+		f.background.closeMount(l.mount) // Nothing has read it.
+	}
 	return err
 }
 
@@ -249,7 +257,7 @@ func (f *layerFactory) release(layers ...*layer) {
 		if l.referenceCount.Add(-1) == 0 {
 			l.stopTasks()
 			l.releaseImageFiles()
-			f.background.closeMount(l.mount)
+			f.background.closeMount(l.mount, l.holds...)
 		}
 	}
 }

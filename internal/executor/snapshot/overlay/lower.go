@@ -36,7 +36,7 @@ func (m *mount) createOverlayWithChanges(ctx context.Context, spec snapshot.Spec
 		err = snapshot.FlushNewTree(m.upper, directory)
 	}
 	if err != nil {
-		b.background.closeOverlay(overlay)
+		b.background.closeOverlay(overlay, m.holds.acquire()...)
 		return -1, err
 	}
 	return overlay, nil
@@ -51,6 +51,9 @@ func (m *mount) createOverlayOnBase(spec snapshot.Spec, directory int) (int, err
 	}
 	layers = b.layers.addIndexLayer(layers, spec.Base, owner{spec.UID, spec.GID})
 	defer b.layers.release(layers...)
+	for _, l := range layers {
+		m.holds = append(m.holds, l.holds.acquire()...)
+	}
 	if err := m.watchImages(layers); err != nil {
 		return -1, err
 	}
@@ -74,7 +77,7 @@ func (b *Backend) stackOnLayers(spec snapshot.Spec, directory int, layers []*lay
 		if err != nil {
 			return -1, err
 		}
-		defer b.background.closeMount(lower)
+		defer b.background.closeMount(lower, l.holds.acquire()...)
 		if err := b.mapOwner(lower, fileOwner); err != nil {
 			return -1, err
 		}

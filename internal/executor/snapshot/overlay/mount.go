@@ -43,7 +43,9 @@ type mount struct {
 	target *snapshot.Target
 	// pin is a detached clone of the mount. It does not make the mount busy, but it keeps the superblock,
 	// so that its device number is not reused and its teardown does not run inside umount(2).
-	pin     int
+	pin int
+	// holds are those of the overlay's layers, or of an inherited overlay itself.
+	holds   holds
 	device  uint64
 	upper   int
 	scanner *snapshot.Scanner
@@ -102,7 +104,7 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 // closeOverlay closes the descriptor of a new overlay, which would keep it busy. After a failure that destroys the overlay.
 func (m *mount) closeOverlay(overlay int, err error) error {
 	if err != nil {
-		m.backend.background.closeOverlay(overlay)
+		m.backend.background.closeOverlay(overlay, m.holds.acquire()...)
 		return err
 	}
 	return unix.Close(overlay)
@@ -221,7 +223,7 @@ func (m *mount) restoreTarget() error {
 	if err != nil || device == m.device {
 		return err
 	}
-	pin := endedPin{m.pin, m.remounted}
+	pin := endedPin{descriptor: m.pin, remounted: m.remounted}
 	if err = setReadOnly(m.pin, m.isTargetReadOnly); err == nil {
 		err = m.moveOnto(m.pin, m.target.Parent, m.target.Name, 0)
 	}
@@ -312,6 +314,9 @@ func (m *mount) adoptTarget() error {
 		return err
 	}
 	defer unix.Close(root)
+	if !m.base.GetDeviceServer().IsZero() {
+		m.holds = m.backend.layers.holdMount.holdInherited(root)
+	}
 	if err := setReadOnly(root, m.isTargetReadOnly); err != nil {
 		return err
 	}

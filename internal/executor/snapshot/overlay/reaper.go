@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/platform/durable"
 )
@@ -33,13 +32,14 @@ type reaper struct {
 type endedPin struct {
 	descriptor int
 	remounted  chan struct{}
+	holds      holds
 }
 
 func (p endedPin) close() error {
 	if p.remounted != nil {
 		<-p.remounted
 	}
-	return unix.Close(p.descriptor)
+	return p.holds.closeAndRelease(p.descriptor)
 }
 
 func startReaper(mountsPath string) *reaper {

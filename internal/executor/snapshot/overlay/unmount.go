@@ -163,7 +163,7 @@ func (m *mount) freeze() error {
 // releasePin closes the pin in the background.
 func (m *mount) releasePin() {
 	if m.pin >= 0 {
-		m.backend.background.syncs.Go(endedPin{m.pin, m.remounted}.close)
+		m.backend.background.syncs.Go(endedPin{m.pin, m.remounted, m.holds.acquire()}.close)
 	}
 	m.pin, m.remounted = -1, nil
 }
@@ -175,7 +175,7 @@ func (m *mount) remove() error {
 	}
 	err := m.backend.state.Remove(m.id)
 	if _, isInPool := m.store.(*pool.Layer); isInPool && m.pin >= 0 {
-		m.backend.reaper.addPin(endedPin{m.pin, m.remounted})
+		m.backend.reaper.addPin(endedPin{m.pin, m.remounted, m.holds.acquire()})
 		m.pin = -1
 	}
 	if m.store != nil {
@@ -196,5 +196,6 @@ func (m *mount) close() {
 		unix.Close(m.upper)
 	}
 	m.target.Close()
-	m.target = nil
+	m.holds.release()
+	m.target, m.holds = nil, nil
 }
