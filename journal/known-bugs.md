@@ -41,7 +41,6 @@ Nobody has reproduced these on the current code. Most come from reading it, and 
 Mounts:
 
 - A live rebase renames into a mounted overlay's upper directory, which the kernel calls undefined. [A review and a test](live-rebase.md#changing-the-files) found no wrong result.
-- Killing the device server while it holds an ended mount with waiting reads may leave it unkillable.
 - A lazy mount that had been read completely gave `EIO` once, after executor kills, an expired lease and collection.
 - Lazy mounts that had been read completely once stayed `complete: false` for 15 s after an executor was killed.
 - A mount in a full pool once failed to recover with an error of a Btrfs `ioctl`, and recovered later.
