@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,51 +36,129 @@ func (f *diskFixture) discardRun() {
 	})
 }
 
+const pageWriterCount, writtenPageCount, writtenPageBytes = 3, 64, 4096
+
+// pageWriters are runs that each overwrite, sync and read the pages of a file in turn, without pause.
+type pageWriters struct {
+	*diskFixture
+	paths                       [pageWriterCount]string
+	syncedCounts, attemptCounts [pageWriterCount]atomic.Int64
+	isStopped                   atomic.Bool
+	group                       sync.WaitGroup
+}
+
+func formatPage(run int, version int64) []byte {
+	return bytes.Repeat(fmt.Appendf(nil, "%d%015d", run, version), writtenPageBytes/16)
+}
+
+// startPageWriters starts runs that repeat a write which fails for lack of space while isFull is set.
+func startPageWriters(f *diskFixture, isFull *atomic.Bool) *pageWriters {
+	w := &pageWriters{diskFixture: f}
+	f.t.Cleanup(w.stop)
+	for run := range w.paths {
+		w.paths[run] = f.mountOnDisk(fmt.Sprint("run", run)) + "/database"
+		file, err := os.Create(w.paths[run])
+		require.NoError(f.t, err)
+		w.group.Go(func() {
+			defer file.Close()
+			for actual := make([]byte, writtenPageBytes); !w.isStopped.Load(); w.attemptCounts[run].Add(1) {
+				version, mayFail := w.syncedCounts[run].Load(), isFull.Load()
+				page, offset := formatPage(run, version), version%writtenPageCount*writtenPageBytes
+				_, err := file.WriteAt(page, offset)
+				if isSpaceError(err) && (mayFail || isFull.Load()) {
+					continue
+				}
+				err = errors.Join(err, file.Sync())
+				_, readErr := file.ReadAt(actual, offset)
+				if !assert.NoError(f.t, errors.Join(err, readErr)) || !assert.Equal(f.t, page, actual) {
+					w.isStopped.Store(true)
+					return
+				}
+				w.syncedCounts[run].Add(1)
+			}
+		})
+	}
+	w.waitForAttempts()
+	return w
+}
+
+// waitForAttempts returns once each run has begun and ended another write.
+func (w *pageWriters) waitForAttempts() {
+	for run := range w.paths {
+		count := w.attemptCounts[run].Load()
+		testcluster.WaitUntil(w.t, "the run has written", func() bool { return w.isStopped.Load() || w.attemptCounts[run].Load() > count+1 })
+	}
+}
+
+func (w *pageWriters) stop() {
+	w.isStopped.Store(true)
+	w.group.Wait()
+}
+
+func (w *pageWriters) checkAfterPowerLoss() {
+	w.stop()
+	w.cutPower()
+	w.reboot()
+	for run, path := range w.paths {
+		content, err := os.ReadFile(path)
+		require.NoError(w.t, err)
+		syncedCount := w.syncedCounts[run].Load()
+		for version := max(syncedCount-writtenPageCount, 0); version < syncedCount; version++ {
+			require.True(w.t, bytes.HasPrefix(content[version%writtenPageCount*writtenPageBytes:], formatPage(run, version)), "version %d of run %d", version, run)
+		}
+	}
+}
+
 func TestRunsKeepTheirSyncedWritesThroughPurgesAndAPowerLoss(t *testing.T) {
-	const runCount, pageCount, pageBytes = 3, 64, 4096
 	for _, fileSystem := range []string{"ext4", "xfs"} {
 		t.Run(fileSystem, func(t *testing.T) {
 			f := newDiskFixture(t, testcluster.Overlay, fileSystem)
-			getPage := func(run, version int) []byte {
-				return bytes.Repeat(fmt.Appendf(nil, "%d%015d", run, version), pageBytes/16)
-			}
-			var paths [runCount]string
-			var syncedCounts [runCount]int
-			var isStopped atomic.Bool
-			var runs sync.WaitGroup
-			stopRuns := func() { isStopped.Store(true); runs.Wait() }
-			defer stopRuns()
-			for run := range paths {
-				paths[run] = f.mountOnDisk(fmt.Sprint("run", run)) + "/database"
-				file, err := os.Create(paths[run])
-				require.NoError(t, err)
-				runs.Go(func() {
-					defer file.Close()
-					for version := 0; version == 0 || !isStopped.Load(); version++ {
-						_, err := file.WriteAt(getPage(run, version), int64(version%pageCount*pageBytes))
-						if !assert.NoError(t, errors.Join(err, file.Sync())) {
-							return
-						}
-						syncedCounts[run]++
-					}
-				})
-			}
+			writers := startPageWriters(f, new(atomic.Bool))
 			for index := range 3 {
 				f.discardRun()
 				f.purgeNewWorkspace(fmt.Sprint("unrelated", index))
 			}
-			stopRuns()
-			f.cutPower()
-			f.reboot()
-			for run, path := range paths {
-				content, err := os.ReadFile(path)
-				require.NoError(t, err)
-				for version := max(syncedCounts[run]-pageCount, 0); version < syncedCounts[run]; version++ {
-					require.True(t, bytes.HasPrefix(content[version%pageCount*pageBytes:], getPage(run, version)), "version %d of run %d", version, run)
-				}
-			}
+			writers.checkAfterPowerLoss()
 		})
 	}
+}
+
+// Only a write that meets the full pool may fail, and then with an error of space.
+func TestRunsKeepTheirSyncedWritesThroughAFullDiskAndAShrink(t *testing.T) {
+	for _, fileSystem := range []string{"ext4", "xfs"} {
+		t.Run(fileSystem, func(t *testing.T) {
+			f := newDiskFixture(t, unlimitedOverlay, fileSystem)
+			var isFull atomic.Bool
+			writers := startPageWriters(f, &isFull)
+			filling := f.mountOnDisk("filling")
+			isFull.Store(true)
+			fillFile(t, filling+"/large")
+			freeDisk, fullBytes := f.disk.fillUp(), f.getPoolBytes()
+			writers.waitForAttempts()
+			freeDisk()
+			testcluster.WaitUntil(t, "the run is unmounted", func() bool {
+				return f.executor.Client.Unmount(t.Context(), filling, client.UnmountOptions{Discard: true}) == nil
+			})
+			testcluster.WaitUntil(t, "the pool has shrunk", func() bool { return f.getPoolBytes() < fullBytes })
+			writers.waitForAttempts()
+			isFull.Store(false)
+			f.purgeNewWorkspace("unrelated")
+			writers.waitForAttempts()
+			writers.checkAfterPowerLoss()
+		})
+	}
+}
+
+func (f *diskFixture) getPoolBytes() (byteCount int64) {
+	paths, err := filepath.Glob(filepath.Join(f.executor.DataDirectory, "mounts/overlay/pool/*"))
+	require.NoError(f.t, err)
+	require.NotEmpty(f.t, paths)
+	for _, path := range paths {
+		var stat unix.Stat_t
+		require.NoError(f.t, unix.Stat(path, &stat))
+		byteCount += stat.Blocks * 512
+	}
+	return byteCount
 }
 
 func TestPurgeKeepsALargePoolAllocatedOnXFS(t *testing.T) {

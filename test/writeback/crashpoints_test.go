@@ -3,6 +3,7 @@ package writeback
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -89,4 +90,57 @@ func TestJobSurvivesACrashAtEachEffect(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A keyed commit without changes claims its key with an attempt. A commit with another key first checks whether the key of the open request is used.
+func TestRequestKeysSurviveACrashAtEachEffect(t *testing.T) {
+	testcluster.RequireIntegration(t)
+	t.Parallel()
+	first, second := client.CommitOptions{RequestID: "first", Merge: client.MergeUnion}, client.CommitOptions{RequestID: "second", Merge: client.MergeUnion}
+	t.Run("claim", func(t *testing.T) {
+		t.Parallel()
+		forEachCrashPoint(t, "commitfsm.Send", func(w *workspace, index int64) string {
+			r := w.mount(0, "true")
+			point, result, err := r.commitWithCrash(w.cluster.Executors[0], first, index)
+			if client.GetCode(err) == client.ErrUnavailable || client.GetCode(err) == client.ErrOutcomeUnknown {
+				result, err = r.client.Commit(t.Context(), r.Path, first)
+			}
+			require.NoError(t, err, point)
+			require.False(t, result.Changed, point)
+			repeat := w.mount(1, "echo repeat >> log").commit(first)
+			require.Equal(t, []bool{true, false}, []bool{repeat.Replayed, repeat.Changed}, point)
+			r.execute("echo later >> log").commit(plain)
+			require.Equal(t, "first\nlater\n", w.readHead()["log"], point)
+			return point
+		})
+	})
+	for name, isUsed := range map[string]bool{"check of a used key": true, "check of an unused key": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			forEachCrashPoint(t, "commitfsm.CheckKey", func(w *workspace, index int64) string {
+				r := w.mount(0, "echo job >> log").commitWithoutReply(newClientWithoutExecutor(t, w.cluster), first)
+				if isUsed {
+					w.mount(1, "echo job >> log").commit(first)
+				}
+				generationCount := len(w.readLog())
+				point, _, err := r.commitWithCrash(w.cluster.Executors[0], second, index)
+				require.Contains(t, []client.Code{client.ErrUnavailable, client.ErrOutcomeUnknown}, client.GetCode(err), "%s: %v", point, err)
+				require.Len(t, w.readLog(), generationCount, point)
+				require.Equal(t, isUsed, r.commit(first).Replayed, point)
+				require.Equal(t, "first\njob\n", w.readHead()["log"], point)
+				return point
+			})
+		})
+	}
+}
+
+// forEachCrashPoint calls test with a new workspace for each index, until it returns no point. One of the points must follow expectedEffect.
+func forEachCrashPoint(t *testing.T, expectedEffect string, test func(w *workspace, index int64) (point string)) {
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, Backend: testcluster.Copy})
+	var points []string
+	for index := int64(0); !slices.Contains(points, ""); index++ {
+		points = append(points, test(newWorkspace(t, cluster, "echo 1 > input; echo first > log"), index))
+	}
+	t.Logf("crash points: %q", points)
+	require.Contains(t, points, "commit.after-effect "+expectedEffect)
 }

@@ -1,6 +1,7 @@
 package backends
 
 import (
+	"context"
 	"errors"
 	"os"
 	"runtime"
@@ -14,6 +15,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -23,7 +25,7 @@ var (
 	// changingCalls change a mount or a file.
 	changingCalls = []uint32{
 		unix.SYS_MOVE_MOUNT, unix.SYS_UMOUNT2, unix.SYS_MOUNT_SETATTR, unix.SYS_FSCONFIG, unix.SYS_MKDIRAT, unix.SYS_SYMLINKAT,
-		unix.SYS_RENAMEAT2, unix.SYS_FSETXATTR, unix.SYS_FCHOWN, unix.SYS_FSYNC,
+		unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT, unix.SYS_UTIMENSAT, unix.SYS_FSETXATTR, unix.SYS_FCHOWN, unix.SYS_FSYNC,
 	}
 )
 
@@ -181,6 +183,61 @@ func TestUnmountIsAtomicIfASystemCallFails(t *testing.T) {
 			require.NoFileExists(f, mount.Target+"/d/file")
 		} else {
 			f.requireWorking(mount, "+old ")
+		}
+	})
+}
+
+// allPaths is the Selection of an update that depends on every path.
+type allPaths struct{}
+
+func (allPaths) Contains(string) bool   { return true }
+func (allPaths) IsAncestor(string) bool { return true }
+
+// The executor fences a mount whose update has started and failed. Any other is unchanged or complete.
+func TestLiveRebaseKeepsTheRunsFilesIfASystemCallFails(t *testing.T) {
+	forEachFailedCall(t, func(f *fixture, base *testBase, run func(func() error) error) {
+		spec := f.newSpec(base)
+		spec.IsUpdatable = true
+		mount := f.mountSpec(spec)
+		f.runScript(mount.Target, "mkdir deleted; touch deleted/file retyped; echo own | tee own merged")
+		head := f.createBase("cp -a " + mount.Target + "/d .; mkdir retyped; echo new >retyped/file; echo own >own; printf 'own\\nhead\\n' >merged")
+		capture := f.capture(mount)
+		isStarted := false
+		err := run(func() error {
+			updater, err := mount.OpenUpdater()
+			if err != nil {
+				return err
+			}
+			defer updater.Close()
+			_, err = updater.Stage(f.Context(), snapshot.Update{
+				Capture: capture, From: capture.Tree, To: head.tree, Selection: allPaths{}, Base: head, UID: spec.UID, GID: spec.GID,
+				ReadChunk: func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
+					return head.ReadChunk(ctx, entry.GetChunk(index), buffer)
+				},
+				NewJournal: func(map[string]snapshot.DirectoryID) *pb.UpdateJournal { return &pb.UpdateJournal{Base: &pb.RebasedBase{}} },
+			})
+			if err == nil {
+				isStarted, err = updater.Apply()
+			}
+			if err != nil {
+				return errors.Join(err, updater.Discard(0))
+			}
+			return updater.Sync()
+		})
+		capture.Close()
+		switch {
+		case err == nil:
+			require.Equal(f, "own\nown\nhead\nnew\n", f.runScript(mount.Target, "cat own merged retyped/file"))
+			f.requireWorking(mount, "+merged +own +retyped +retyped/file ")
+		case !isStarted:
+			require.Equal(f, "own\nown\n", f.runScript(mount.Target, "cat own merged"))
+			f.requireWorking(mount, "+deleted +deleted/file +merged +own +retyped ")
+		default:
+			require.Contains(f, []string{"own\nown\n", "own\nown\nhead\n"}, f.runScript(mount.Target, "cat own merged"))
+			capture := f.capture(mount)
+			require.Contains(f, listChanges(base, capture), "+merged +own")
+			capture.Close()
+			require.NoError(f, repeatWhileBusy(func() error { return mount.Unmount(f.Context(), nil) }))
 		}
 	})
 }
