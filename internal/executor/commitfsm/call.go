@@ -230,7 +230,7 @@ func (s State) newLaterChangesError() error {
 	if s.outcome.GetToFork() != "" {
 		description = fmt.Sprintf("created the fork %q", s.outcome.GetToFork())
 	}
-	err := apierror.New(apierror.InvalidArgument, "the last commit of %q %s, and the mount has changed since. This commit saved nothing; "+
+	err := apierror.New(apierror.InvalidArgument, "the last commit of %q %s, and the mount may have changed since. This commit saved nothing; "+
 		"the next one goes to the mount's own workspace", s.directory, description)
 	err.ConcernsEarlierRequest = true
 	return err

@@ -39,7 +39,7 @@ type (
 		ConflictErr error
 		// OutcomeErr says that the outcome no longer holds, because its fork is gone.
 		OutcomeErr error
-		// HasLaterChanges says that the mount's changes no longer have the changes_digest of the outcome.
+		// HasLaterChanges says that the outcome has no changes_digest, or that the mount's changes no longer have it.
 		HasLaterChanges bool
 	}
 	// ResponseFound follows FindResponse. Both fields are nil if there is none.

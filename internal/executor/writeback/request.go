@@ -142,11 +142,11 @@ func computeDifferenceDigest(from, to manifest.Tree, isIncluded func(manifest.En
 	return hash.Sum(nil)
 }
 
-// hasLaterChanges is commitfsm.Inspected.HasLaterChanges. A mount that cannot be compared counts as changed.
+// hasLaterChanges is commitfsm.Inspected.HasLaterChanges. A mount that cannot be compared counts as changed, as after an outcome of release 6d97976.
 func (l *CommitState) hasLaterChanges(ctx context.Context, captureMount CaptureFunc) bool {
 	digest := l.protocol.Outcome().GetChangesDigest()
 	if len(digest) == 0 {
-		return false
+		return true
 	}
 	capture, err := captureMount(ctx)
 	if err != nil {
