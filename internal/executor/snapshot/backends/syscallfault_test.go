@@ -214,7 +214,9 @@ func TestLiveRebaseKeepsTheRunsFilesIfASystemCallFails(t *testing.T) {
 				ReadChunk: func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
 					return head.ReadChunk(ctx, entry.GetChunk(index), buffer)
 				},
-				NewJournal: func(map[string]snapshot.DirectoryID) *pb.UpdateJournal { return &pb.UpdateJournal{Base: &pb.RebasedBase{}} },
+				NewJournal: func(map[string]snapshot.DirectoryID) *pb.UpdateJournal {
+					return &pb.UpdateJournal{Base: &pb.RebasedBase{}}
+				},
 			})
 			if err == nil {
 				isStarted, err = updater.Apply()
