@@ -13,3 +13,6 @@ The first longer runs failed on correct behavior, in 2 of 7. Release 7 had chang
 | A precondition also follows the links that the run has made. | It followed only the saved links. | It follows both. |
 | An unchanged file to which a deleted one [may have moved](move-targets.md) is a dependency. | It called that conflict false. | It allows that conflict. It has no record of renames, so it cannot require it. |
 | A precondition covers a link that another commit creates on its way. | It had no such rule. This was found by reading. | It has. |
+
+The workload had a gap too. After a `commit --abort` with an unknown outcome, a job sent a plain `commit`, and the checker required the dropped precondition of it.
+That failed 3 of 13 runs on a disk, where the abort's sync outlasts a short timeout. The job now repeats its options.

@@ -68,7 +68,7 @@ type jobExecution struct {
 	job     *history.Job
 	record  *history.Execution
 	options client.CommitOptions
-	// isAnswered is set once the client may have sent an acknowledgement. Until then the mount must have the job's options.
+	// isAnswered is set once the client may have sent an acknowledgement or an abort. Until then the mount must have the job's options.
 	isAnswered bool
 	// isRebased is set once a rebase was sent. A commit with the job's options is then conditional only while the executor has the first.
 	isRebased bool
@@ -177,6 +177,7 @@ func (e *jobExecution) commitAndResolve(ctx context.Context) {
 func (e *jobExecution) abort(ctx context.Context) bool {
 	return e.runStep(ctx, "abort", func(ctx context.Context) error {
 		_, err := e.Executor.Client.AbortCommit(ctx, e.path)
+		e.isAnswered = e.isAnswered || errors.Is(err, client.ErrOutcomeUnknown)
 		if failure, ok := errors.AsType[*client.Error](err); ok && failure.CommittedGeneration != 0 {
 			e.job.Generations = append(e.job.Generations, failure.CommittedGeneration)
 			return nil
