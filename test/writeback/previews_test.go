@@ -118,3 +118,16 @@ func TestCheckHasThePreconditionsOfMoves(t *testing.T) {
 	w.change("echo upstream > dist/a")
 	r.requireStale("dist/a")
 }
+
+func TestCheckNamesTheCommitThatChangedAReplacedDirectory(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "mkdir d; echo 1 > d/a")
+		r := w.mount(0, "rm -r d; mkdir d; echo 2 > d/a")
+		generation := w.change("echo 3 > d/a")
+		w.change("echo 1 > other")
+		_, err := r.client.Check(t.Context(), r.Path)
+		failure := requireCode(t, err, client.ErrConflict)
+		require.Equal(t, []string{"d", "d/a"}, listConflictPaths(failure))
+		require.Equal(t, generation, failure.Conflicts[0].Generation)
+	})
+}

@@ -28,8 +28,9 @@ func repeatForkMerge(getFork func() (*pb.WorkspaceInfo, error), mergeOnce func(*
 		}
 		mark := fork.GetForkSource().GetMergedGeneration()
 		fork, err = getFork()
-		// Only a moved mark makes the merge of a fork superseded, so the error of this read says why it is not repeated.
-		if fork.GetForkSource().GetMergedGeneration() <= mark && (err == nil || !apierror.HasCode(mergeErr, apierror.Superseded)) {
+		// A moved mark makes the merge of a fork superseded, and can make it conflict with its own changes. So neither is final without this read.
+		needsMark := apierror.HasCode(mergeErr, apierror.Superseded) || apierror.HasCode(mergeErr, apierror.Conflict)
+		if fork.GetForkSource().GetMergedGeneration() <= mark && (err == nil || !needsMark) {
 			return nil, mergeErr
 		}
 	}

@@ -10,7 +10,9 @@ import (
 )
 
 func TestLostRaceOfAForkMergeIsRetryable(t *testing.T) {
-	for code, expected := range map[apierror.Code]apierror.Code{apierror.Superseded: apierror.Unavailable, apierror.Conflict: apierror.Conflict} {
+	for code, expected := range map[apierror.Code]apierror.Code{
+		apierror.Superseded: apierror.Unavailable, apierror.Conflict: apierror.Unavailable, apierror.InvalidArgument: apierror.InvalidArgument,
+	} {
 		var readErr error
 		_, err := repeatForkMerge(func() (*pb.WorkspaceInfo, error) { return nil, readErr }, func(*pb.WorkspaceInfo) (*pb.CommitResponse, error) {
 			readErr = apierror.New(apierror.Unavailable, "the timeout has ended")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/changeset"
+	"github.com/quillfern/snapws/internal/executor/merge"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/reads"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -179,13 +180,24 @@ func (l *CommitState) newStaleError(ctx context.Context, reasons map[string]stri
 	}
 	paths := sortKeys(reasons)
 	paths = paths[:min(len(paths), MaxReservedPaths)]
-	changed, err := l.readHead(ctx, slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return manifest.ValidatePath(path) != nil }))
+	// A replaced directory conflicts with the commit that changed a path below it.
+	var upstreamPaths []string
+	for _, upstream := range l.listUpstreamChanges(head) {
+		upstreamPaths = append(upstreamPaths, upstream.Path)
+	}
+	causes := slices.Clone(paths)
+	for index, path := range paths {
+		if reasons[path] == merge.ReasonReplaced {
+			causes[index] = findChangeWithin(upstreamPaths, path)
+		}
+	}
+	changed, err := l.readHead(ctx, slices.DeleteFunc(slices.Clone(causes), func(path string) bool { return manifest.ValidatePath(path) != nil }))
 	if err != nil {
 		return err
 	}
 	var conflicts []*pb.Conflict
-	for _, path := range paths {
-		entry := changed.entries[path]
+	for index, path := range paths {
+		entry := changed.entries[causes[index]]
 		if reasons[path] == reasonRebasedRead && entry.entry.Kind == manifest.Directory {
 			entry = headEntry{} // The directory's own last change says nothing about that of its listing.
 		}
