@@ -146,6 +146,9 @@ func (s *service) openInstance(ctx context.Context, record *pb.LocalMount, open 
 	if open.GetGeneration() == 0 && len(open.GetCheckpointId()) == 0 {
 		s.recentMounts.recordPin(p)
 	}
+	if len(record.GetId()) == 0 && len(open.GetCheckpointId()) == 0 || p.Result.GetIndex() < record.GetMinUploadIndex() { // A loss lowers the index.
+		record.MinUploadIndex = p.Result.GetIndex()
+	}
 	record.Id, record.PublicId = p.MountID.Bytes(), cmp.Or(record.GetPublicId(), p.MountID.String())
 	record.Workspace, record.Index, record.ClusterEpoch = p.Result.GetWorkspace(), p.Result.GetIndex(), p.Result.GetClusterEpoch()
 	record.Generation, record.Digest = uint64(p.Request.Generation), p.Request.Digest[:]

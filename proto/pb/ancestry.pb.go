@@ -129,9 +129,11 @@ type Parent struct {
 	// A mount of the parent may have uploaded the child's content to the parent.
 	HasUploads bool `protobuf:"varint,3,opt,name=has_uploads,json=hasUploads,proto3" json:"has_uploads,omitempty"`
 	// Since version 5, and only for a fork. The cluster epoch of the parent's cell in which generation had its number.
-	ClusterEpoch  []byte `protobuf:"bytes,4,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterEpoch []byte `protobuf:"bytes,4,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
+	// Since version 5. With has_uploads, a log index of the parent's cell that precedes those uploads, or 0.
+	MinUploadIndex uint64 `protobuf:"varint,5,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Parent) Reset() {
@@ -192,6 +194,13 @@ func (x *Parent) GetClusterEpoch() []byte {
 	return nil
 }
 
+func (x *Parent) GetMinUploadIndex() uint64 {
+	if x != nil {
+		return x.MinUploadIndex
+	}
+	return 0
+}
+
 // The base of the mount that a CreateWorkspace saves. It is empty for an import.
 type CreationSource struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -202,9 +211,11 @@ type CreationSource struct {
 	// Set if the workspace is in another cell: its own record, and those of its ancestors.
 	Ancestors []*Ancestor `protobuf:"bytes,5,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// Since version 5. As in Parent.
-	ClusterEpoch  []byte `protobuf:"bytes,6,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterEpoch []byte `protobuf:"bytes,6,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
+	// Since version 5. As in Parent.
+	MinUploadIndex uint64 `protobuf:"varint,7,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CreationSource) Reset() {
@@ -277,6 +288,13 @@ func (x *CreationSource) GetClusterEpoch() []byte {
 		return x.ClusterEpoch
 	}
 	return nil
+}
+
+func (x *CreationSource) GetMinUploadIndex() uint64 {
+	if x != nil {
+		return x.MinUploadIndex
+	}
+	return 0
 }
 
 type Ancestor struct {
@@ -655,7 +673,7 @@ const file_ancestry_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x17\n" +
 	"\aroot_id\x18\x05 \x01(\fR\x06rootId\x12#\n" +
 	"\ris_unrecorded\x18\x06 \x01(\bR\fisUnrecorded\x12%\n" +
-	"\x0edeclared_index\x18\a \x01(\x04R\rdeclaredIndex\"\x91\x01\n" +
+	"\x0edeclared_index\x18\a \x01(\x04R\rdeclaredIndex\"\xbb\x01\n" +
 	"\x06Parent\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x1e\n" +
 	"\n" +
@@ -663,7 +681,8 @@ const file_ancestry_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vhas_uploads\x18\x03 \x01(\bR\n" +
 	"hasUploads\x12#\n" +
-	"\rcluster_epoch\x18\x04 \x01(\fR\fclusterEpoch\"\xd8\x01\n" +
+	"\rcluster_epoch\x18\x04 \x01(\fR\fclusterEpoch\x12(\n" +
+	"\x10min_upload_index\x18\x05 \x01(\x04R\x0eminUploadIndex\"\x82\x02\n" +
 	"\x0eCreationSource\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x1e\n" +
 	"\n" +
@@ -672,7 +691,8 @@ const file_ancestry_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x17\n" +
 	"\aroot_id\x18\x04 \x01(\fR\x06rootId\x121\n" +
 	"\tancestors\x18\x05 \x03(\v2\x13.snapws.v1.AncestorR\tancestors\x12#\n" +
-	"\rcluster_epoch\x18\x06 \x01(\fR\fclusterEpoch\"`\n" +
+	"\rcluster_epoch\x18\x06 \x01(\fR\fclusterEpoch\x12(\n" +
+	"\x10min_upload_index\x18\a \x01(\x04R\x0eminUploadIndex\"`\n" +
 	"\bAncestor\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x121\n" +
 	"\x06record\x18\x02 \x01(\v2\x19.snapws.v1.AncestryRecordR\x06record\"J\n" +

@@ -95,9 +95,11 @@ type LocalMount struct {
 	// The digest of the mount's content at an orderly stop of the executor, until the next recovery.
 	ShutdownDigest []byte `protobuf:"bytes,174,opt,name=shutdown_digest,json=shutdownDigest,proto3" json:"shutdown_digest,omitempty"`
 	// Unset if the mount tracks none. It has neither keys nor is_all.
-	TrackedReads  *TrackedReads `protobuf:"bytes,180,opt,name=tracked_reads,json=trackedReads,proto3" json:"tracked_reads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TrackedReads *TrackedReads `protobuf:"bytes,180,opt,name=tracked_reads,json=trackedReads,proto3" json:"tracked_reads,omitempty"`
+	// The lowest index of this mount's pins, which precedes its uploads. It is 0 after a checkpoint, whose content an earlier mount may have uploaded.
+	MinUploadIndex uint64 `protobuf:"varint,210,opt,name=min_upload_index,json=minUploadIndex,proto3" json:"min_upload_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LocalMount) Reset() {
@@ -443,6 +445,13 @@ func (x *LocalMount) GetTrackedReads() *TrackedReads {
 		return x.TrackedReads
 	}
 	return nil
+}
+
+func (x *LocalMount) GetMinUploadIndex() uint64 {
+	if x != nil {
+		return x.MinUploadIndex
+	}
+	return 0
 }
 
 // What a run has read. The key of a file is its path, and that of a directory's listing is its path and a slash.
@@ -1709,7 +1718,7 @@ var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
 	"\n" +
-	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xaa\x0e\n" +
+	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xd5\x0e\n" +
 	"\n" +
 	"LocalMount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -1769,7 +1778,8 @@ const file_mount_proto_rawDesc = "" +
 	"attachment\x18\xad\x01 \x01(\tR\n" +
 	"attachment\x12(\n" +
 	"\x0fshutdown_digest\x18\xae\x01 \x01(\fR\x0eshutdownDigest\x12=\n" +
-	"\rtracked_reads\x18\xb4\x01 \x01(\v2\x17.snapws.v1.TrackedReadsR\ftrackedReads\x1a9\n" +
+	"\rtracked_reads\x18\xb4\x01 \x01(\v2\x17.snapws.v1.TrackedReadsR\ftrackedReads\x12)\n" +
+	"\x10min_upload_index\x18\xd2\x01 \x01(\x04R\x0eminUploadIndex\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +

@@ -335,9 +335,11 @@ type RemotePurge struct {
 	// The cluster epoch of the subject's cell.
 	ClusterEpoch []byte `protobuf:"bytes,5,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
 	// All of its ancestors in other cells.
-	AncestorIds   [][]byte `protobuf:"bytes,6,rep,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AncestorIds [][]byte `protobuf:"bytes,6,rep,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"`
+	// Since version 5. The Parent.min_upload_index of each of upload_source_ids. A missing element is 0.
+	MinUploadIndexes []uint64 `protobuf:"varint,7,rep,packed,name=min_upload_indexes,json=minUploadIndexes,proto3" json:"min_upload_indexes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RemotePurge) Reset() {
@@ -408,6 +410,13 @@ func (x *RemotePurge) GetClusterEpoch() []byte {
 func (x *RemotePurge) GetAncestorIds() [][]byte {
 	if x != nil {
 		return x.AncestorIds
+	}
+	return nil
+}
+
+func (x *RemotePurge) GetMinUploadIndexes() []uint64 {
+	if x != nil {
+		return x.MinUploadIndexes
 	}
 	return nil
 }
@@ -578,8 +587,10 @@ type WorkspaceCopy struct {
 	WorkspaceId []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
 	// Its generation 1 has the content of a purged generation.
 	IsOfPurgedGeneration bool `protobuf:"varint,2,opt,name=is_of_purged_generation,json=isOfPurgedGeneration,proto3" json:"is_of_purged_generation,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Since version 5. No pack that it referenced before this log index has the purged content.
+	MinReferenceIndex uint64 `protobuf:"varint,3,opt,name=min_reference_index,json=minReferenceIndex,proto3" json:"min_reference_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WorkspaceCopy) Reset() {
@@ -624,6 +635,13 @@ func (x *WorkspaceCopy) GetIsOfPurgedGeneration() bool {
 		return x.IsOfPurgedGeneration
 	}
 	return false
+}
+
+func (x *WorkspaceCopy) GetMinReferenceIndex() uint64 {
+	if x != nil {
+		return x.MinReferenceIndex
+	}
+	return 0
 }
 
 // Records that the replicated state holds nothing that only the purged generations needed.
@@ -803,9 +821,11 @@ type PurgeRecord struct {
 	// Storage does not know where the content was, so each node erases everything that is no longer retained.
 	CoversAll bool `protobuf:"varint,14,opt,name=covers_all,json=coversAll,proto3" json:"covers_all,omitempty"`
 	// The log index of the first PurgeWorkspace.
-	FirstIndex    uint64 `protobuf:"varint,15,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstIndex uint64 `protobuf:"varint,15,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// Since version 5. The lowest WorkspaceCopy.min_reference_index of the starts since the last FinishPurge. It is 0 after any other start.
+	MinReferenceIndex uint64 `protobuf:"varint,16,opt,name=min_reference_index,json=minReferenceIndex,proto3" json:"min_reference_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PurgeRecord) Reset() {
@@ -939,6 +959,13 @@ func (x *PurgeRecord) GetCoversAll() bool {
 func (x *PurgeRecord) GetFirstIndex() uint64 {
 	if x != nil {
 		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *PurgeRecord) GetMinReferenceIndex() uint64 {
+	if x != nil {
+		return x.MinReferenceIndex
 	}
 	return 0
 }
@@ -1765,14 +1792,15 @@ const file_purge_proto_rawDesc = "" +
 	"\toperation\x18\x01 \x01(\v2\x19.snapws.v1.PurgeWorkspaceR\toperation\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12)\n" +
 	"\x10generation_count\x18\x03 \x01(\x03R\x0fgenerationCount\x129\n" +
-	"\fremote_purge\x18\x04 \x01(\v2\x16.snapws.v1.RemotePurgeR\vremotePurge\"\xf1\x01\n" +
+	"\fremote_purge\x18\x04 \x01(\v2\x16.snapws.v1.RemotePurgeR\vremotePurge\"\x9f\x02\n" +
 	"\vRemotePurge\x12-\n" +
 	"\asubject\x18\x01 \x01(\v2\x13.snapws.v1.AncestorR\asubject\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
 	"\x11before_generation\x18\x03 \x01(\x04R\x10beforeGeneration\x12*\n" +
 	"\x11upload_source_ids\x18\x04 \x03(\fR\x0fuploadSourceIds\x12#\n" +
 	"\rcluster_epoch\x18\x05 \x01(\fR\fclusterEpoch\x12!\n" +
-	"\fancestor_ids\x18\x06 \x03(\fR\vancestorIds\"c\n" +
+	"\fancestor_ids\x18\x06 \x03(\fR\vancestorIds\x12,\n" +
+	"\x12min_upload_indexes\x18\a \x03(\x04R\x10minUploadIndexes\"c\n" +
 	"\x19ListContentHoldersRequest\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12#\n" +
 	"\rcluster_epoch\x18\x02 \x01(\fR\fclusterEpoch\"\xcd\x02\n" +
@@ -1785,10 +1813,11 @@ const file_purge_proto_rawDesc = "" +
 	"\x0eholders_digest\x18\x06 \x01(\fR\rholdersDigest\x12:\n" +
 	"\x0eremote_subject\x18\a \x01(\v2\x13.snapws.v1.AncestorR\rremoteSubject\x12\x1d\n" +
 	"\n" +
-	"covers_all\x18\b \x01(\bR\tcoversAll\"i\n" +
+	"covers_all\x18\b \x01(\bR\tcoversAll\"\x99\x01\n" +
 	"\rWorkspaceCopy\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x125\n" +
-	"\x17is_of_purged_generation\x18\x02 \x01(\bR\x14isOfPurgedGeneration\"Q\n" +
+	"\x17is_of_purged_generation\x18\x02 \x01(\bR\x14isOfPurgedGeneration\x12.\n" +
+	"\x13min_reference_index\x18\x03 \x01(\x04R\x11minReferenceIndex\"Q\n" +
 	"\vFinishPurge\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x1f\n" +
 	"\vstart_index\x18\x02 \x01(\x04R\n" +
@@ -1797,7 +1826,7 @@ const file_purge_proto_rawDesc = "" +
 	"\alayouts\x18\x01 \x03(\v2\x19.snapws.v1.UploadedLayoutR\alayouts\"F\n" +
 	"\x0eUploadedLayout\x12\x17\n" +
 	"\apack_id\x18\x01 \x01(\fR\x06packId\x12\x1b\n" +
-	"\tlayout_id\x18\x02 \x01(\fR\blayoutId\"\x9b\x04\n" +
+	"\tlayout_id\x18\x02 \x01(\fR\blayoutId\"\xcb\x04\n" +
 	"\vPurgeRecord\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -1818,7 +1847,8 @@ const file_purge_proto_rawDesc = "" +
 	"\n" +
 	"covers_all\x18\x0e \x01(\bR\tcoversAll\x12\x1f\n" +
 	"\vfirst_index\x18\x0f \x01(\x04R\n" +
-	"firstIndex\"\x8e\x01\n" +
+	"firstIndex\x12.\n" +
+	"\x13min_reference_index\x18\x10 \x01(\x04R\x11minReferenceIndex\"\x8e\x01\n" +
 	"\x12ListPurgesResponse\x12.\n" +
 	"\x06purges\x18\x01 \x03(\v2\x16.snapws.v1.PurgeRecordR\x06purges\x12#\n" +
 	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x12\x1d\n" +

@@ -72,3 +72,30 @@ func TestPurgeOfACommitToForkErasesItsUploadsToTheSource(t *testing.T) {
 	require.Empty(t, findMarkers(t, f.Storage, marker))
 	f.requireFiles(f.Executors[0], "ws", map[string]string{"shared": "1"})
 }
+
+func TestPurgeOfACommitToForkIgnoresALostPackFromBeforeItsMount(t *testing.T) {
+	f := startFixture(t, testcluster.Config{StorageFlags: []string{"--retention=0s"}})
+	executor, source := f.Executors[0], f.NewDirectory()
+	f.writeFiles(source, map[string]string{"retained": f.newRandomText(8 << 20), "dead": f.newRandomText(100)})
+	f.Create("ws", source)
+	f.commitFiles(executor, "ws", "", map[string]string{"dead": ""})
+	testcluster.WaitUntil(t, "the pack is erasure coded, and has a dead chunk", func() bool {
+		_, err := f.api.Collect(t.Context(), "ws")
+		require.NoError(t, err)
+		log, err := f.api.ReadLog(t.Context(), "ws", client.LogOptions{})
+		require.NoError(t, err)
+		return len(log) == 1
+	})
+	mount := f.Mount(executor, "ws", client.MountOptions{})
+	marker, content := f.newSecret()
+	f.writeFiles(mount.Path, map[string]string{"secret": content, "retained": ""})
+	f.waitForReplicas()
+	f.DeclareLost()
+
+	_, err := f.api.Commit(t.Context(), mount.Path, client.CommitOptions{ToFork: "fork"})
+	require.NoError(t, err)
+	f.unmount(executor, mount)
+	f.runPurge("delete", "fork", "--purge")
+	f.waitForRemaining(afterLoss, "delete", "fork", "--purge")
+	require.Empty(t, findMarkers(t, f.Storage[:1], marker))
+}

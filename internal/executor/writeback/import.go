@@ -74,6 +74,7 @@ func (l *CommitState) commitToForkIn(ctx context.Context, target *Writer, reques
 	create.Subject = access.GetSubject(ctx)
 	source := l.record.GetWorkspace()
 	create.Source = &pb.CreationSource{WorkspaceId: source.GetId(), Generation: l.record.GetGeneration(), Name: source.GetName(), RootId: source.GetRootId()}
+	create.Source.MinUploadIndex = l.record.GetMinUploadIndex()
 	command := newCreateCommand(create, request.GetRequestKey(), describeCommitToFork(l.record.GetWorkspace().GetName()))
 	if earlier, err := target.checkNewWorkspace(ctx, command); err != nil {
 		return nil, err

@@ -11,7 +11,6 @@ import (
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
-	"github.com/quillfern/snapws/test/expectedfailure"
 )
 
 // losePack leaves one member, which has one of the two required shards of the workspace's pack with two chunks.
@@ -55,9 +54,9 @@ func TestPurgeIsPendingWhileAShardOfALostPackStays(t *testing.T) {
 }
 
 // purgeCommitToFork creates and purges a fork with the upload source sourceID, and returns the error of FinishPurges.
-func purgeCommitToFork(t *testing.T, c *statetest.Cluster, sourceID id.Workspace) error {
+func purgeCommitToFork(t *testing.T, c *statetest.Cluster, sourceID id.Workspace, minUploadIndex uint64) error {
 	payload := &pb.Payload{Delta: statetest.NewDelta("secret=3")}
-	source := &pb.CreationSource{WorkspaceId: sourceID.Bytes(), Generation: 1, Name: "w"}
+	source := &pb.CreationSource{WorkspaceId: sourceID.Bytes(), Generation: 1, Name: "w", MinUploadIndex: minUploadIndex}
 	c.Accept(statetest.NewCommand(&pb.CreateWorkspace{Name: "fork", WorkspaceId: statetest.NewID(), Payload: payload, Source: source}))
 	plan, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "fork", Delete: true})
 	require.NoError(t, err)
@@ -70,7 +69,7 @@ func TestForkPurgeFinishesIfALostSourcePackHasOnlyRetainedChunks(t *testing.T) {
 	c := statetest.New(t)
 	sourceID := id.Workspace(c.Create("w", "a=1", "b=2"))
 	losePack(t, c, sourceID)
-	require.NoError(t, purgeCommitToFork(t, c, sourceID))
+	require.NoError(t, purgeCommitToFork(t, c, sourceID, 0))
 	pending, err := c.GetView().ListPendingPurges()
 	require.NoError(t, err)
 	require.Empty(t, pending)
@@ -93,13 +92,47 @@ func TestPurgeIsPendingIfAChunkOfABaseIsUnclaimed(t *testing.T) {
 	require.ErrorContains(t, gc.New(1, c, c, c).FinishPurges(t.Context()), "lost pack")
 }
 
-func TestForkPurgeWaitsForALostSourcePackWithAnUnrelatedDeadChunk(t *testing.T) {
+// startWithDeadChunkInLostPack returns the ID of the workspace "w".
+func startWithDeadChunkInLostPack(t *testing.T) (*statetest.Cluster, id.Workspace) {
 	c := statetest.New(t)
 	c.Configure(time.Hour, 24*time.Hour)
 	sourceID := id.Workspace(c.Create("w", "a=1", "b=2"))
 	losePack(t, c, sourceID)
 	c.Commit("w", statetest.NewDelta("-b"))
 	c.Advance(2 * time.Hour)
-	err := purgeCommitToFork(t, c, sourceID)
-	expectedfailure.Run(t, "lost-source-pack-blocks-a-fork-purge", `a shard of a lost pack may have purged content`, func() error { return err })
+	return c, sourceID
+}
+
+func TestForkPurgeWaitsOnlyForALostSourcePackThatFollowedItsMount(t *testing.T) {
+	c, sourceID := startWithDeadChunkInLostPack(t)
+	require.NoError(t, purgeCommitToFork(t, c, sourceID, c.GetIndex()))
+	pending, err := c.GetView().ListPendingPurges()
+	require.NoError(t, err)
+	require.Empty(t, pending)
+
+	for _, minUploadIndex := range []uint64{0, 1} {
+		c, sourceID = startWithDeadChunkInLostPack(t)
+		require.ErrorContains(t, purgeCommitToFork(t, c, sourceID, minUploadIndex), "lost pack")
+	}
+}
+
+func TestForkPurgeDoesNotFinishThePendingPurgeOfItsSource(t *testing.T) {
+	c, sourceID := startWithDeadChunkInLostPack(t)
+	plan, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "w", BeforeGeneration: 2})
+	require.NoError(t, err)
+	c.Accept(statetest.NewCommand(plan.Operation))
+	require.ErrorContains(t, purgeCommitToFork(t, c, sourceID, c.GetIndex()), "lost pack")
+}
+
+func TestPurgeOfAMergedForkIgnoresAnOlderLostSourcePack(t *testing.T) {
+	c, _ := startWithDeadChunkInLostPack(t)
+	c.Fork("w", 2, "fork")
+	fork, err := c.GetView().GetWorkspace(&pb.GetWorkspaceRequest{Workspace: "fork"})
+	require.NoError(t, err)
+	c.Accept(statetest.NewCommand(&pb.OpenMount{MountId: statetest.NewID(), Workspace: "w", MergedForkId: fork.GetId(), KnowsTrackedReads: true}))
+	plan, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "fork", Delete: true})
+	require.NoError(t, err)
+	require.Len(t, plan.Operation.Copies, 1)
+	c.Accept(statetest.NewCommand(plan.Operation))
+	require.NoError(t, gc.New(1, c, c, c).FinishPurges(t.Context()))
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/pack"
 	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/proto/pb"
@@ -173,7 +174,10 @@ func (p *pass) planCompaction(ctx context.Context, marks *markSet) ([][]*source,
 		isMember := func(shard *pb.Shard) bool {
 			return redundancy.FindMember(p.replica.GetMembership(), shard.GetNodeId()) != nil
 		}
-		p.keepsLostShard = slices.ContainsFunc(lost, func(s *source) bool { return slices.ContainsFunc(s.pack.GetPack().GetShards(), isMember) })
+		p.keepsLostShard = slices.ContainsFunc(lost, func(s *source) bool {
+			record := s.pack.GetPack()
+			return slices.ContainsFunc(record.GetShards(), isMember) && !p.inventory.PredatesPurgedContent[id.Pack(record.GetId())]
+		})
 	}
 	selectSparsePacks(packs)
 	for _, source := range packs {

@@ -71,6 +71,14 @@ func (t *transaction) selectEpoch(epoch []byte) []byte {
 	return nil
 }
 
+// selectUploadIndex returns the value of pb.Parent.MinUploadIndex.
+func (t *transaction) selectUploadIndex(source *pb.CreationSource) uint64 {
+	if t.isActive(format.StateVersion5) {
+		return source.MinUploadIndex
+	}
+	return 0
+}
+
 // recordMergeUploads precedes a merge of fork, which uploads its content to its source whether or not it succeeds. Since version 5.
 func (t *transaction) recordMergeUploads(fork *pb.WorkspaceRecord) {
 	record, sourceID := t.getAncestry(fork.Id), fork.ForkSource.WorkspaceId
@@ -81,7 +89,9 @@ func (t *transaction) recordMergeUploads(fork *pb.WorkspaceRecord) {
 	if index < 0 {
 		index, record.Parents = len(record.Parents), append(record.Parents, &pb.Parent{WorkspaceId: sourceID, Generation: allGenerations})
 	}
-	record.Parents[index].HasUploads = true
+	if parent := record.Parents[index]; !parent.HasUploads || record.CreatedIndex < parent.MinUploadIndex {
+		parent.HasUploads, parent.MinUploadIndex = true, record.CreatedIndex
+	}
 	t.saveAncestry(fork.Id, record)
 }
 
@@ -126,9 +136,10 @@ func (t *transaction) recordCreation(workspace *pb.WorkspaceRecord, source *pb.C
 		t.saveAncestors(source.Ancestors...)
 		t.recordParents(workspace, &pb.Parent{
 			WorkspaceId: source.WorkspaceId, Generation: source.Generation, HasUploads: !isFork, ClusterEpoch: t.selectEpoch(source.ClusterEpoch),
+			MinUploadIndex: t.selectUploadIndex(source),
 		})
 	default:
-		parent := &pb.Parent{WorkspaceId: source.WorkspaceId, Generation: source.Generation, HasUploads: true}
+		parent := &pb.Parent{WorkspaceId: source.WorkspaceId, Generation: source.Generation, HasUploads: true, MinUploadIndex: t.selectUploadIndex(source)}
 		if t.global.FenceIndex > 0 {
 			parent.Generation = 1 // The mount's number may be that of a lost generation.
 		}

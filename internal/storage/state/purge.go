@@ -86,7 +86,7 @@ func (t *transaction) purgeGenerations(r request, purge *pb.PurgeWorkspace) (*pb
 			if copied.IsOfPurgedGeneration {
 				t.addPurgedSource(other, workspace.Id)
 			}
-			t.startErasure(other, nil)
+			t.startCopyErasure(other, copied)
 			t.saveWorkspace(other)
 		}
 	}
@@ -238,7 +238,21 @@ func (t *transaction) startErasure(workspace *pb.WorkspaceRecord, copies []*pb.W
 		}
 	}
 	workspace.CompactionEpoch++
+	record.MinReferenceIndex = 0
 	t.savePurge(record, 0)
+}
+
+// startCopyErasure is startErasure for a workspace that has the content of another's purge only in some packs.
+func (t *transaction) startCopyErasure(workspace *pb.WorkspaceRecord, copied *pb.WorkspaceCopy) {
+	minIndex := copied.MinReferenceIndex
+	if t.getPendingPurgeIndex(workspace.Id) != 0 {
+		minIndex = min(minIndex, t.getPurge(workspace.Id).MinReferenceIndex)
+	}
+	if t.startErasure(workspace, nil); minIndex > 0 && t.isActive(format.StateVersion5) {
+		record := t.getPurge(workspace.Id)
+		record.MinReferenceIndex = minIndex
+		t.savePurge(record, 0)
+	}
 }
 
 func (t *transaction) finishPurge(finish *pb.FinishPurge) (*pb.Result, error) {

@@ -88,8 +88,10 @@ func (v *View) PlanRemotePurge(purge *pb.RemotePurge) (_ *pb.PurgePlan, err erro
 	record := v.getPurge(workspaceID)
 	before := max(purge.BeforeGeneration, record.GetBeforeGeneration()) // The subject's cell may have lost an earlier purge.
 	scope := newPurgeScope(graph, v.newPurgeSubject(workspaceID, purge.Name, before, purge.ClusterEpoch), record)
-	for _, sourceID := range purge.UploadSourceIds {
-		scope.uploadSources[graph.getOrAdd(sourceID)] = true
+	minIndexes := make([]uint64, len(purge.UploadSourceIds))
+	copy(minIndexes, purge.MinUploadIndexes)
+	for position, sourceID := range purge.UploadSourceIds {
+		scope.uploadSources.add(graph.getOrAdd(sourceID), minIndexes[position])
 	}
 	scope.hasExpiredAncestor = global.FormatVersion >= format.StateVersion5 && slices.ContainsFunc(purge.AncestorIds, func(ancestorID []byte) bool {
 		ancestor := v.getWorkspace(ancestorID)

@@ -162,6 +162,8 @@ type Inventory struct {
 	PurgeIndex   uint64
 	Packs        []*pb.PackRecord
 	InlineChunks []InlineChunk
+	// PredatesPurgedContent has the IDs of the Packs that the workspace referenced before it could get the content of the pending purge.
+	PredatesPurgedContent map[id.Pack]bool
 	// IsSelfContained says that each chunk of the workspace's own rows is in Packs or InlineChunks, because it has no base and no open stage.
 	IsSelfContained bool
 }
@@ -192,9 +194,14 @@ func (v *View) ReadInventory(workspaceID id.Workspace) (_ *Inventory, err error)
 	if len(workspace.Stages) > 0 {
 		inventory.SweepIndex = workspace.Stages[0].Number
 	}
+	inventory.PredatesPurgedContent = map[id.Pack]bool{}
+	minReferenceIndex := v.getPurge(workspace.Id).GetMinReferenceIndex()
 	for packID, writtenIndex := range v.scan(makeKey(tablePackReference, workspace.Id), nil) {
 		if decodeNumber(writtenIndex) < inventory.SweepIndex {
 			inventory.Packs = append(inventory.Packs, v.getPack(packID))
+		}
+		if inventory.PurgeIndex != 0 && decodeNumber(writtenIndex) < minReferenceIndex {
+			inventory.PredatesPurgedContent[id.Pack(packID)] = true
 		}
 	}
 	buffer := make([]byte, chunk.MaxSize)

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -21,12 +22,26 @@ type purgeScope struct {
 	holders, descendants relativeSet
 	// unknownOrigins may be holders.
 	unknownOrigins relativeSet
-	// uploadSources may store the purged content in aborted stages and pending uploads.
-	uploadSources relativeSet
+	// uploadSources may store the purged content in aborted stages and pending uploads, which followed that log index.
+	uploadSources lowestIndexes[*relative]
 	// hasUnknownSource says that uploadSources may be incomplete.
 	hasUnknownSource bool
 	// hasExpiredAncestor says that this cell has removed a workspace from which another cell's subject descends. No purge need have erased that.
 	hasExpiredAncestor bool
+}
+
+// lowestIndexes has the lowest log index that was added for each key.
+type lowestIndexes[Key comparable] map[Key]uint64
+
+func (l lowestIndexes[Key]) add(key Key, index uint64) {
+	if previous, exists := l[key]; !exists || index < previous {
+		l[key] = index
+	}
+}
+
+func (l lowestIndexes[Key]) has(key Key) bool {
+	_, exists := l[key]
+	return exists
 }
 
 // A purgeSubject is what a purge names.
@@ -70,7 +85,7 @@ func (s purgeSubject) getGeneration(child *relative, parent *pb.Parent) uint64 {
 
 // newPurgeScope takes the record of the purge, or nil before its first log entry.
 func newPurgeScope(graph ancestryGraph, subject purgeSubject, record *pb.PurgeRecord) *purgeScope {
-	scope := &purgeScope{graph: graph, purged: graph.getOrAdd(subject.id), uploadSources: relativeSet{}}
+	scope := &purgeScope{graph: graph, purged: graph.getOrAdd(subject.id), uploadSources: lowestIndexes[*relative]{}}
 	before, isUnknownName := subject.before, bytes.Equal(subject.id, hashName(subject.name))
 	isPurged := relativeSet{scope.purged: true}
 	for _, node := range graph {
@@ -94,7 +109,7 @@ func newPurgeScope(graph ancestryGraph, subject purgeSubject, record *pb.PurgeRe
 		}
 		for _, parent := range ancestor.Parents {
 			if parent.HasUploads {
-				scope.uploadSources[graph[string(parent.WorkspaceId)]] = true
+				scope.uploadSources.add(graph[string(parent.WorkspaceId)], parent.MinUploadIndex)
 			}
 		}
 	}
@@ -130,7 +145,7 @@ func (s *purgeScope) computeDigest() []byte {
 // listCopies returns the stored relatives that may have dead chunks with the purged content. A fork that inherits the workspace copied none.
 func (s *purgeScope) listCopies() []*relative {
 	return s.graph.selectNodes(func(node *relative) bool {
-		return node.workspace != nil && (s.uploadSources[node] || s.descendants[node] && !containsID(listLayerIDs(node.workspace), s.purged.id))
+		return node.workspace != nil && (s.uploadSources.has(node) || s.descendants[node] && !containsID(listLayerIDs(node.workspace), s.purged.id))
 	})
 }
 
@@ -198,7 +213,8 @@ func (v *View) PlanPurge(request *pb.PurgeRequest) (_ *pb.PurgePlan, err error) 
 		if ancestor.isRemote {
 			plan.RemotePurge.AncestorIds = append(plan.RemotePurge.AncestorIds, ancestor.id)
 		}
-		if ancestor.isRemote && scope.uploadSources[ancestor] {
+		if ancestor.isRemote && scope.uploadSources.has(ancestor) {
+			plan.RemotePurge.MinUploadIndexes = append(plan.RemotePurge.MinUploadIndexes, scope.uploadSources[ancestor])
 			plan.RemotePurge.UploadSourceIds = append(plan.RemotePurge.UploadSourceIds, ancestor.id)
 		}
 	}
@@ -218,17 +234,23 @@ func (v *View) planPurgeOperation(scope *purgeScope, name string, before uint64,
 
 // planCopies keeps the stored copies of record, which may be nil, because the packs that they shared may be gone.
 func (v *View) planCopies(scope *purgeScope, record *pb.PurgeRecord) (copies []*pb.WorkspaceCopy) {
-	copyIDs := v.listPackSharers(scope.purged.id)
+	minIndexes := v.findPackSharers(scope.purged.id)
 	for _, node := range scope.listCopies() {
-		copyIDs = append(copyIDs, node.id)
+		if minIndexes.add(string(node.id), scope.uploadSources[node]); scope.descendants[node] {
+			minIndexes.add(string(node.id), 0)
+		}
 	}
 	for _, copied := range record.GetCopies() {
-		copyIDs = append(copyIDs, copied.WorkspaceId)
+		minIndexes.add(string(copied.WorkspaceId), copied.MinReferenceIndex)
 	}
-	slices.SortFunc(copyIDs, bytes.Compare)
-	for _, copyID := range slices.CompactFunc(copyIDs, bytes.Equal) {
-		if v.getWorkspace(copyID) != nil && !bytes.Equal(copyID, scope.purged.id) {
-			copies = append(copies, &pb.WorkspaceCopy{WorkspaceId: copyID, IsOfPurgedGeneration: scope.holders[scope.graph[string(copyID)]]})
+	hasIndexes := v.getGlobal().FormatVersion >= format.StateVersion5
+	for _, copyID := range slices.Sorted(maps.Keys(minIndexes)) {
+		if v.getWorkspace([]byte(copyID)) == nil || copyID == string(scope.purged.id) {
+			continue
+		}
+		copied := &pb.WorkspaceCopy{WorkspaceId: []byte(copyID), IsOfPurgedGeneration: scope.holders[scope.graph[copyID]]}
+		if copies = append(copies, copied); hasIndexes && scope.uploadSources.has(scope.graph[copyID]) {
+			copied.MinReferenceIndex = minIndexes[copyID]
 		}
 	}
 	return copies
@@ -261,23 +283,23 @@ func (v *View) findLastDeletedID(graph ancestryGraph, name string) []byte {
 	return hashName(name)
 }
 
-// listPackSharers returns the IDs of the workspaces that reference a pack which this one shares.
-func (v *View) listPackSharers(workspaceID []byte) (sharerIDs [][]byte) {
-	isShared := map[id.Pack]bool{}
+// findPackSharers returns the workspaces that reference a pack which this one shares, by ID, with the index at which the oldest such pack was written.
+func (v *View) findPackSharers(workspaceID []byte) lowestIndexes[string] {
+	sharers, writtenIndexes := lowestIndexes[string]{}, map[id.Pack]uint64{}
 	for packID := range v.scan(makeKey(tablePackReference, workspaceID), nil) {
-		if v.getPack(packID).ReferenceCount > 1 {
-			isShared[id.Pack(packID)] = true
+		if record := v.getPack(packID); record.ReferenceCount > 1 {
+			writtenIndexes[id.Pack(packID)] = record.GetPack().GetWrittenIndex()
 		}
 	}
-	if len(isShared) == 0 {
-		return nil
+	if len(writtenIndexes) == 0 {
+		return sharers
 	}
 	for suffix := range v.scan(makeKey(tablePackReference), nil) {
-		if isShared[id.Pack(suffix[id.Size:])] {
-			sharerIDs = append(sharerIDs, bytes.Clone(suffix[:id.Size]))
+		if index, isShared := writtenIndexes[id.Pack(suffix[id.Size:])]; isShared {
+			sharers.add(string(suffix[:id.Size]), index)
 		}
 	}
-	return sharerIDs
+	return sharers
 }
 
 // ListPendingPurges returns the first purges that need FinishPurge.
