@@ -125,7 +125,7 @@ func Run(ctx context.Context, config Config) error {
 			if !isReady.Load() {
 				return errors.New("the gateway is waiting for storage: see its log")
 			}
-			return s.CheckIdentity()
+			return cmp.Or(s.CheckIdentity(), cells.GetFirst().Storage.CheckAccess())
 		})
 	})
 	group.Go(func() error {

@@ -117,3 +117,16 @@ func TestUntrustedCertificateIsNotRetryable(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrPermissionDenied)
 	require.ErrorContains(t, err, "SNAPWS_CA_FILE")
 }
+
+func TestRevokedGatewayIsNotReady(t *testing.T) {
+	c := startCluster(t)
+	gateway := c.Gateways[0]
+	testcluster.WaitUntil(t, "the revocation is confirmed", func() bool {
+		_, exitCode := c.RunCLI(c.Executors[0], "cluster", "revoke", gateway.Name, "--identity-dir", c.Storage[0].IdentityDirectory)
+		return exitCode == 0
+	})
+	testcluster.WaitUntil(t, "the gateway is not ready", func() bool {
+		err := gateway.CheckReady(t.Context())
+		return err != nil && strings.Contains(err.Error(), "is revoked")
+	})
+}
