@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/platform/requestbody"
 )
 
@@ -27,6 +29,9 @@ const (
 	maxBacklogWait = time.Second
 	// Accepted connections leave a quarter of RLIMIT_NOFILE, up to maxReservedDescriptors, to files. A node that cannot open one of its log exits.
 	maxReservedDescriptors = 2048
+	// A storage node lends 1/peerReserveDivisor of that reserve to connections that prove within peerHandshakeTimeout to be another storage node's.
+	peerReserveDivisor   = 4
+	peerHandshakeTimeout = 2 * time.Second
 	// With over busyRequestCount requests in progress, connections wait for a slot to deliver what they have read.
 	busyRequestCount      = 256
 	readSlotsPerCore      = 2
@@ -41,22 +46,28 @@ type admissionListener struct {
 	limiter *rate.Limiter
 	// A connection whose descriptor is firstReservedDescriptor or higher is closed. The kernel assigns the lowest free number, so all below it are in use.
 	firstReservedDescriptor uint64
-	descriptorWarning       rate.Sometimes
+	// peerDescriptorCount descriptors from there on are for other storage nodes.
+	peerDescriptorCount uint64
+	descriptorWarning   rate.Sometimes
 	// requestCount is the number of requests in progress.
 	requestCount atomic.Int64
 	readSlots    chan struct{}
 	streams      *streamGroup
 }
 
-func newAdmissionListener(ctx context.Context, listener net.Listener) *admissionListener {
+func newAdmissionListener(ctx context.Context, listener net.Listener, role identity.Role) *admissionListener {
 	coreCount := runtime.GOMAXPROCS(0)
 	descriptorLimit := unix.Rlimit{Cur: unix.RLIM_INFINITY}
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit) // It fails only for an invalid argument.
+	reservedCount, peerCount := min(descriptorLimit.Cur/4, maxReservedDescriptors), uint64(0)
+	if role == identity.Storage {
+		peerCount = reservedCount / peerReserveDivisor
+	}
 	return &admissionListener{
 		Listener: listener, limiter: rate.NewLimiter(rate.Limit(acceptRatePerCore*coreCount), acceptBurst),
 		readSlots: make(chan struct{}, readSlotsPerCore*coreCount), streams: newStreamGroup(ctx),
-		firstReservedDescriptor: descriptorLimit.Cur - min(descriptorLimit.Cur/4, maxReservedDescriptors),
-		descriptorWarning:       rate.Sometimes{Interval: time.Minute},
+		firstReservedDescriptor: descriptorLimit.Cur - reservedCount, peerDescriptorCount: peerCount,
+		descriptorWarning: rate.Sometimes{Interval: time.Minute},
 	}
 }
 
@@ -66,13 +77,16 @@ func (l *admissionListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if getDescriptor(connection) >= l.firstReservedDescriptor {
+		descriptor := getDescriptor(connection)
+		isReserved := descriptor >= l.firstReservedDescriptor
+		if isReserved {
 			l.descriptorWarning.Do(func() {
 				slog.Warn("refusing connections at the limit of open files: raise RLIMIT_NOFILE", "open_files", l.firstReservedDescriptor)
 			})
-		} else if l.limiter.Tokens() >= 1 || getIdleTime(connection) < maxBacklogWait {
+		}
+		if descriptor < l.firstReservedDescriptor+l.peerDescriptorCount && (l.limiter.Tokens() >= 1 || getIdleTime(connection) < maxBacklogWait) {
 			time.Sleep(l.limiter.Reserve().Delay())
-			return &admittedConnection{Conn: connection, listener: l}, nil
+			return &admittedConnection{Conn: connection, listener: l, isReserved: isReserved}, nil
 		}
 		_ = connection.Close() // Its client dials again.
 	}
@@ -83,6 +97,16 @@ type admittedConnection struct {
 	listener *admissionListener
 	// hasPriority is set once the peer is known to be a storage node.
 	hasPriority atomic.Bool
+	// isReserved says that only a storage node may keep the connection.
+	isReserved bool
+}
+
+// closeUnlessStorage ends a reserved connection once its handshake has failed, or has shown another role.
+func closeUnlessStorage(ctx context.Context, connection *tls.Conn) {
+	defer time.AfterFunc(peerHandshakeTimeout, func() { _ = connection.NetConn().Close() }).Stop() // The server's own call may run the handshake.
+	if connection.HandshakeContext(ctx) != nil || identity.GetSubject(connection.ConnectionState().PeerCertificates[0]).Role != identity.Storage {
+		_ = connection.NetConn().Close()
+	}
 }
 
 // Read keeps the run queue short on a busy server. Goroutines have no priorities, so thousands of requests that

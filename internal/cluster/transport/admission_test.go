@@ -74,7 +74,7 @@ func TestListenerBeyondItsRateClosesConnectionsThatHaveWaited(t *testing.T) {
 		t.Cleanup(func() { connection.Close() })
 		return connection
 	}
-	admission, first, second := newAdmissionListener(t.Context(), listener), dial(), dial()
+	admission, first, second := newAdmissionListener(t.Context(), listener, identity.Executor), dial(), dial()
 	admission.limiter = rate.NewLimiter(rate.Every(time.Hour), 1)
 	time.Sleep(maxBacklogWait + 100*time.Millisecond)
 
@@ -94,7 +94,7 @@ func TestListenerClosesConnectionsWithReservedDescriptors(t *testing.T) {
 	defer listener.Close()
 	var limit unix.Rlimit
 	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
-	admission := newAdmissionListener(t.Context(), listener)
+	admission := newAdmissionListener(t.Context(), listener, identity.Executor)
 	require.Less(t, admission.firstReservedDescriptor, limit.Cur)
 
 	admission.firstReservedDescriptor = 1

@@ -56,20 +56,27 @@ func Serve(ctx context.Context, listener net.Listener, self *identity.Identity, 
 	defer cancel()
 	go monitorCertificate(ctx, self)
 	handler = tracing.WrapHandler(handler)
-	admission := newAdmissionListener(ctx, listener)
+	admission := newAdmissionListener(ctx, listener, self.Role)
 	defer func() { cancel(); admission.streams.wait() }()
 	return ServeHTTP(ctx, tls.NewListener(admission, self.NewServerConfig()), &http.Server{
 		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReceiveBufferPerConnection: 4<<20 - 1},
 		ConnState: logRefusedHandshake,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, connection.(*tls.Conn).NetConn())
+			admitted := connection.(*tls.Conn).NetConn().(*admittedConnection)
+			if admitted.isReserved {
+				go closeUnlessStorage(ctx, connection.(*tls.Conn))
+			}
+			return context.WithValue(ctx, connectionKey{}, admitted)
 		},
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			admission.requestCount.Add(1)
 			defer admission.requestCount.Add(-1)
 			if checkVersion(writer, request) && checkPeer(writer, request, self) {
 				ctx, peer := request.Context(), identity.GetSubject(request.TLS.PeerCertificates[0])
-				ctx.Value(connectionKey{}).(*admittedConnection).hasPriority.Store(peer.Role == identity.Storage)
+				connection := ctx.Value(connectionKey{}).(*admittedConnection)
+				if connection.hasPriority.Store(peer.Role == identity.Storage); connection.isReserved && peer.Role != identity.Storage {
+					panic(http.ErrAbortHandler) // The request has overtaken closeUnlessStorage.
+				}
 				handler.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, peerKey{}, peer)))
 			}
 		}),
