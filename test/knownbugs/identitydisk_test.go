@@ -5,6 +5,7 @@ package knownbugs
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,30 @@ func TestFullIdentityDiskStopsNoNodeAtAMembershipChange(t *testing.T) {
 		}
 		return exitCode == 0
 	})
+}
+
+// Like a full copy-on-write file system, /dev/full refuses even to overwrite.
+func TestNodeWaitsForSpaceInItsIdentityDirectory(t *testing.T) {
+	testcluster.RequireIntegration(t)
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy, StorageCount: 3})
+	full := f.Storage[2]
+	copyPath := filepath.Join(full.IdentityDirectory, "consensus-copy")
+	require.NoError(t, os.Symlink("/dev/full", copyPath+".new"))
+	require.NoError(t, os.Rename(copyPath+".new", copyPath))
+	process, err := f.Dev.CreateJoiningNode()
+	require.NoError(t, err)
+	joiner := f.AddNode(process)
+	joiner.Start()
+	testcluster.WaitUntil(t, "the node waits for space", func() bool {
+		f.RunCLI(f.executor, "cluster", "add", "--identity-dir", joiner.IdentityDirectory, "--timeout=2s")
+		log := f.readFile(full.LogFile)
+		require.NotContains(t, log, "consensus stopped")
+		return strings.Contains(log, "writes wait for free space")
+	})
+	require.NoError(t, os.Remove(copyPath))
+	testcluster.WaitUntil(t, "cluster add succeeds", func() bool {
+		_, exitCode := f.RunCLI(f.executor, "cluster", "add", "--identity-dir", joiner.IdentityDirectory)
+		return exitCode == 0
+	})
+	full.WaitReady()
 }

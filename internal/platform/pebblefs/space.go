@@ -102,8 +102,8 @@ func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// retryWrite repeats write while it fails for lack of space.
-func (g *SpaceGuard) retryWrite(write func() error) error {
+// RetryWrite repeats write while it fails for lack of space.
+func (g *SpaceGuard) RetryWrite(write func() error) error {
 	err := write()
 	for attempt := 0; IsDiskFull(err); attempt++ {
 		g.releaseReserve()
@@ -127,7 +127,7 @@ func (g *SpaceGuard) retryWrite(write func() error) error {
 
 func (g *SpaceGuard) retryOpen(open func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
-	if err := g.retryWrite(func() (err error) {
+	if err := g.RetryWrite(func() (err error) {
 		file, err = open()
 		return err
 	}); err != nil {
@@ -148,22 +148,22 @@ func (g *SpaceGuard) ReuseForWrite(oldName, newName string, category vfs.DiskWri
 
 // Link implements vfs.FS.
 func (g *SpaceGuard) Link(oldName, newName string) error {
-	return g.retryWrite(func() error { return g.FS.Link(oldName, newName) })
+	return g.RetryWrite(func() error { return g.FS.Link(oldName, newName) })
 }
 
 // Rename implements vfs.FS.
 func (g *SpaceGuard) Rename(oldName, newName string) error {
-	return g.retryWrite(func() error { return g.FS.Rename(oldName, newName) })
+	return g.RetryWrite(func() error { return g.FS.Rename(oldName, newName) })
 }
 
 // MkdirAll implements vfs.FS.
 func (g *SpaceGuard) MkdirAll(directory string, mode os.FileMode) error {
-	return g.retryWrite(func() error { return g.FS.MkdirAll(directory, mode) })
+	return g.RetryWrite(func() error { return g.FS.MkdirAll(directory, mode) })
 }
 
 // Lock implements vfs.FS.
 func (g *SpaceGuard) Lock(name string) (lock io.Closer, err error) {
-	err = g.retryWrite(func() (err error) {
+	err = g.RetryWrite(func() (err error) {
 		lock, err = g.FS.Lock(name)
 		return err
 	})
@@ -185,7 +185,7 @@ func (f guardedFile) WriteAt(data []byte, offset int64) (int, error) {
 
 // writeAll continues after the bytes that a failed attempt wrote.
 func (f guardedFile) writeAll(writeFrom func(start int) (int, error)) (writtenCount int, err error) {
-	err = f.guard.retryWrite(func() error {
+	err = f.guard.RetryWrite(func() error {
 		count, err := writeFrom(writtenCount)
 		writtenCount += count
 		return err

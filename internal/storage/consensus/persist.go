@@ -36,7 +36,8 @@ func (n *Node) persistWrites(ctx context.Context, writes []*replica.Write) error
 	failpoint.Reach("consensus.write-log")
 	for _, write := range writes {
 		if write.Known != nil {
-			if err := writeKnown(n.config.IdentityDirectory, n.config.NodeID, write.Known); err != nil {
+			// A copy-on-write file system needs space even to overwrite.
+			if err := n.space.RetryWrite(func() error { return writeKnown(n.config.IdentityDirectory, n.config.NodeID, write.Known) }); err != nil {
 				return fmt.Errorf("save the membership: %w", err)
 			}
 			n.known.Store(write.Known)
