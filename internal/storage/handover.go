@@ -25,8 +25,8 @@ const (
 
 // memberCondition is what a poll of one member found.
 type memberCondition struct {
-	id                    uint64
-	hasInvalidCertificate bool
+	id                                  uint64
+	isResponsive, hasInvalidCertificate bool
 	// clockOffset is the least by which the member's clock is ahead of this node's. It is nil if that is unknown.
 	clockOffset *time.Duration
 }
@@ -79,7 +79,7 @@ func (s *service) pollConditions(ctx context.Context) []memberCondition {
 			start := time.Now()
 			status, _ := s.pollMember(ctx, member) // A silent member's condition is unknown.
 			conditions[index] = memberCondition{id: member.GetId(), hasInvalidCertificate: status.GetNode().GetState() == invalidCertificateState}
-			if status.GetTimeNs() != 0 {
+			if conditions[index].isResponsive = status != nil; status.GetTimeNs() != 0 {
 				memberTime := time.Unix(0, status.GetTimeNs())
 				conditions[index].clockOffset = new(min(memberTime.Sub(start), max(time.Until(memberTime), 0)))
 			}
@@ -87,6 +87,15 @@ func (s *service) pollConditions(ctx context.Context) []memberCondition {
 	}
 	polls.Wait()
 	return conditions
+}
+
+func (s *service) listDisconnectedMembers(ctx context.Context) (memberIDs []uint64) {
+	for _, condition := range s.pollConditions(ctx) {
+		if !condition.isResponsive {
+			memberIDs = append(memberIDs, condition.id)
+		}
+	}
+	return memberIDs
 }
 
 // checkClock fails if a majority of the members agree on another time than this node's, and then lists the rest.

@@ -197,6 +197,9 @@ func (s *service) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRe
 	if response.IsSoleInstance = isSoleInstance; request.GetKnownMembershipIndex() != 0 && status.IsRecovered {
 		response.PurgeCounter = state.NewPurgeCounter(global)
 	}
+	if request.GetPollsMembers() {
+		response.DisconnectedMemberIds = s.listDisconnectedMembers(ctx)
+	}
 	revocations := s.revocations.Load()
 	response.RevocationIndex, response.RevocationHorizon = revocations.index, revocations.horizon
 	if request.KnownRevocationIndex != nil && request.GetKnownRevocationIndex() < revocations.index {

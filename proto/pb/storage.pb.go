@@ -2198,7 +2198,9 @@ type GetNodeStatusRequest struct {
 	IsLinearizable bool `protobuf:"varint,6,opt,name=is_linearizable,json=isLinearizable,proto3" json:"is_linearizable,omitempty"`
 	// If set, the leader takes the request for a ReportInstanceRequest too. No node then delays its answer unless it sets is_sole_instance.
 	// Release 53cc2b5 ignores it.
-	Instance      string `protobuf:"bytes,7,opt,name=instance,proto3" json:"instance,omitempty"`
+	Instance string `protobuf:"bytes,7,opt,name=instance,proto3" json:"instance,omitempty"`
+	// The node first calls each other member, for up to 2 s, and sets disconnected_member_ids. Release 6d97976 ignores it.
+	PollsMembers  bool `protobuf:"varint,8,opt,name=polls_members,json=pollsMembers,proto3" json:"polls_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2289,6 +2291,13 @@ func (x *GetNodeStatusRequest) GetInstance() string {
 	return ""
 }
 
+func (x *GetNodeStatusRequest) GetPollsMembers() bool {
+	if x != nil {
+		return x.PollsMembers
+	}
+	return false
+}
+
 type GetNodeStatusResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Node       *NodeStatus            `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -2335,9 +2344,11 @@ type GetNodeStatusResponse struct {
 	// The disk lacks the space for a pack, which needs more than the log.
 	LacksPackSpace bool `protobuf:"varint,80,opt,name=lacks_pack_space,json=lacksPackSpace,proto3" json:"lacks_pack_space,omitempty"`
 	// For how long the current write of the log has been running, or 0.
-	LogWriteNs    int64 `protobuf:"varint,81,opt,name=log_write_ns,json=logWriteNs,proto3" json:"log_write_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogWriteNs int64 `protobuf:"varint,81,opt,name=log_write_ns,json=logWriteNs,proto3" json:"log_write_ns,omitempty"`
+	// With polls_members, those that did not respond to this node.
+	DisconnectedMemberIds []uint64 `protobuf:"varint,82,rep,packed,name=disconnected_member_ids,json=disconnectedMemberIds,proto3" json:"disconnected_member_ids,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusResponse) Reset() {
@@ -2550,6 +2561,13 @@ func (x *GetNodeStatusResponse) GetLogWriteNs() int64 {
 		return x.LogWriteNs
 	}
 	return 0
+}
+
+func (x *GetNodeStatusResponse) GetDisconnectedMemberIds() []uint64 {
+	if x != nil {
+		return x.DisconnectedMemberIds
+	}
+	return nil
 }
 
 type MeasureCapacityRequest struct {
@@ -3190,7 +3208,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x0econflict_count\x18\x03 \x01(\x03R\rconflictCount\x12(\n" +
 	"\x10last_conflict_ns\x18\x04 \x01(\x03R\x0elastConflictNs\"L\n" +
 	"\x1aListContendedPathsResponse\x12.\n" +
-	"\x05paths\x18\x01 \x03(\v2\x18.snapws.v1.ContendedPathR\x05paths\"\xe9\x02\n" +
+	"\x05paths\x18\x01 \x03(\v2\x18.snapws.v1.ContendedPathR\x05paths\"\x8e\x03\n" +
 	"\x14GetNodeStatusRequest\x12&\n" +
 	"\x0fknown_leader_id\x18\x01 \x01(\x04R\rknownLeaderId\x129\n" +
 	"\x16known_revocation_index\x18\x02 \x01(\x04H\x00R\x14knownRevocationIndex\x88\x01\x01\x12\x18\n" +
@@ -3199,8 +3217,9 @@ const file_storage_proto_rawDesc = "" +
 	"\x16known_membership_index\x18\x04 \x01(\x04R\x14knownMembershipIndex\x12*\n" +
 	"\x11known_fence_index\x18\x05 \x01(\x04R\x0fknownFenceIndex\x12'\n" +
 	"\x0fis_linearizable\x18\x06 \x01(\bR\x0eisLinearizable\x12\x1a\n" +
-	"\binstance\x18\a \x01(\tR\binstanceB\x19\n" +
-	"\x17_known_revocation_index\"\x9e\b\n" +
+	"\binstance\x18\a \x01(\tR\binstance\x12#\n" +
+	"\rpolls_members\x18\b \x01(\bR\fpollsMembersB\x19\n" +
+	"\x17_known_revocation_index\"\xd6\b\n" +
 	"\x15GetNodeStatusResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.snapws.v1.NodeStatusR\x04node\x125\n" +
 	"\n" +
@@ -3233,7 +3252,8 @@ const file_storage_proto_rawDesc = "" +
 	"otherCells\x12(\n" +
 	"\x10lacks_pack_space\x18P \x01(\bR\x0elacksPackSpace\x12 \n" +
 	"\flog_write_ns\x18Q \x01(\x03R\n" +
-	"logWriteNs\"7\n" +
+	"logWriteNs\x126\n" +
+	"\x17disconnected_member_ids\x18R \x03(\x04R\x15disconnectedMemberIds\"7\n" +
 	"\x16MeasureCapacityRequest\x12\x1d\n" +
 	"\n" +
 	"load_bytes\x18\x01 \x01(\x03R\tloadBytes\"\x8b\x01\n" +

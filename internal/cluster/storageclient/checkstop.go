@@ -25,7 +25,7 @@ func (c *Client) CheckStop(ctx context.Context, names []string) (remainingNames 
 	if len(names) == 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "names is empty, expected the names of storage nodes")
 	}
-	status, responses, err := c.pollAllNodes(ctx)
+	status, responses, err := c.pollAllNodes(ctx, true)
 	if err != nil {
 		return nil, err
 	}
@@ -63,6 +63,17 @@ func checkStop(status *pb.ClusterStatus, responses []*pb.GetNodeStatusResponse, 
 			awaitedNames = append(awaitedNames, node.GetName())
 		}
 	}
+	// The remaining voters elect a leader among themselves, and any of them can have the longest log.
+	for slices.Contains(names, status.GetLeader()) {
+		name, otherNames := findLeastConnected(remainingNames, leader.GetMembership(), func(name string) []uint64 {
+			return responses[findNode(name)].GetDisconnectedMemberIds()
+		})
+		if len(otherNames) == 0 {
+			break
+		}
+		reasons = append(reasons, fmt.Sprintf("; %s is not connected to %s", name, strings.Join(otherNames, " and ")))
+		remainingNames = slices.DeleteFunc(remainingNames, func(other string) bool { return other == name })
+	}
 	requiredCount := voterCount/2 + 1
 	if len(remainingNames) >= requiredCount {
 		return remainingNames, nil
@@ -73,6 +84,22 @@ func checkStop(status *pb.ClusterStatus, responses []*pb.GetNodeStatusResponse, 
 	}
 	return nil, apierror.New(apierror.Unavailable, "without %s, %d of the %d voters would serve, and %d are required%s. %s",
 		strings.Join(names, " and "), len(remainingNames), voterCount, requiredCount, strings.Join(reasons, ""), outcome)
+}
+
+// findLeastConnected returns the one of names that lacks a link, in either direction, to the most others of them, and those others.
+func findLeastConnected(names []string, membership *pb.Membership, listDisconnectedIDs func(string) []uint64) (worstName string, worstOthers []string) {
+	isCut := func(from, to string) bool {
+		return slices.ContainsFunc(membership.GetMembers(), func(member *pb.Member) bool {
+			return member.GetName() == to && slices.Contains(listDisconnectedIDs(from), member.GetId())
+		})
+	}
+	for _, name := range names {
+		others := slices.DeleteFunc(slices.Clone(names), func(other string) bool { return !isCut(name, other) && !isCut(other, name) })
+		if len(others) > len(worstOthers) {
+			worstName, worstOthers = name, others
+		}
+	}
+	return worstName, worstOthers
 }
 
 // describeUnfitVoter returns "" if node can be part of a quorum that accepts commits.

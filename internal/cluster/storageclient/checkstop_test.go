@@ -47,3 +47,23 @@ func TestCheckStopCountsOnlyVotersThatCanServe(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckStopOfTheLeaderRequiresLinksAmongTheOthers(t *testing.T) {
+	membership := &pb.Membership{}
+	var nodes []*pb.GetNodeStatusResponse
+	for id := uint64(1); id <= 5; id++ {
+		membership.Members = append(membership.Members, &pb.Member{Id: id, Name: fmt.Sprint("n", id)})
+		nodes = append(nodes, &pb.GetNodeStatusResponse{
+			Node: &pb.NodeStatus{State: stateReady}, Membership: membership, MembershipIndex: 1, LeaderId: 1, HasFreeSpace: true,
+		})
+	}
+	nodes[1].DisconnectedMemberIds, nodes[3].DisconnectedMemberIds = []uint64{3}, []uint64{3}
+	status := summarizeStatus(membership.GetMembers(), nodes)
+	remainingNames, err := checkStop(status, nodes, []string{"n1"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"n2", "n4", "n5"}, remainingNames)
+	_, err = checkStop(status, nodes, []string{"n1", "n5"})
+	require.ErrorContains(t, err, "n3 is not connected to n2 and n4")
+	_, err = checkStop(status, nodes, []string{"n4", "n5"})
+	require.NoError(t, err, "the leader stays, and reaches both")
+}

@@ -20,12 +20,16 @@ const (
 // GetClusterStatus asks every node for its own state. It needs no quorum; the leader is
 // empty unless a reachable node leads in the newest term.
 func (c *Client) GetClusterStatus(ctx context.Context) (*pb.ClusterStatus, error) {
-	status, _, err := c.pollAllNodes(ctx)
+	status, _, err := c.pollAllNodes(ctx, false)
 	return status, err
 }
 
-// pollAllNodes also returns the response of each of the status's nodes, or nil if it is unreachable.
-func (c *Client) pollAllNodes(ctx context.Context) (*pb.ClusterStatus, []*pb.GetNodeStatusResponse, error) {
+// pollAllNodes also returns the response of each of the status's nodes, or nil if it is unreachable. pollsMembers is as in the request.
+func (c *Client) pollAllNodes(ctx context.Context, pollsMembers bool) (*pb.ClusterStatus, []*pb.GetNodeStatusResponse, error) {
+	timeout := statusTimeout
+	if pollsMembers {
+		timeout *= 2
+	}
 	for {
 		c.mutex.Lock()
 		nodes := c.nodes
@@ -34,9 +38,9 @@ func (c *Client) pollAllNodes(ctx context.Context) (*pb.ClusterStatus, []*pb.Get
 		var group sync.WaitGroup
 		for index, target := range nodes {
 			group.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+				ctx, cancel := context.WithTimeout(ctx, timeout)
 				defer cancel()
-				responses[index], _ = c.getNodeStatus(ctx, target.api, &pb.GetNodeStatusRequest{}) // A failure is reported as unreachable.
+				responses[index], _ = c.getNodeStatus(ctx, target.api, &pb.GetNodeStatusRequest{PollsMembers: pollsMembers}) // A failure is reported as unreachable.
 			})
 		}
 		group.Wait()
