@@ -28,8 +28,9 @@ An added cell starts with a horizon too, or its empty list would pass for a comp
 | Refuse the certificates from before the restore | Chosen. It needs no record, and new machines are unaffected. |
 
 The same search found that a storage node which joined and left after the backup kept its access. The CA now records those too, by name and node ID.
+A first version left out the founders, and a tester (a model) showed that a second restore of one backup readmitted a removed founder of the first.
 
 - **Cost:** After a restore of all cells under the same CA, each executor of another issuer needs a new certificate. An issuer that backdates certificates delays that by as much.
 - **Limits:** The name is free again, so an issuer that goes on certifying a revoked machine readmits it, as it could under any other name. An executor of release 6d97976 ignores the horizon when it serves peers.
 - **Tests:** `TestConfirmedRevocationSurvivesTheOverride` in `test/knownbugs`, `TestRestoreRefusesThePreviousCertificatesOfAnotherIssuer` and `TestSurvivingCellSparesTheRenewalAfterARestore` in `test/fleet`,
-  and `TestRestoreRevokesAStorageNodeThatJoinedAndWasDeleted`.
+  and `TestRestoreRevokesTheDeletedStorageNodesOfItsCell`.

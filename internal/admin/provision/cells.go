@@ -57,7 +57,7 @@ func (a *Authority) FoundCell(cell int, members []*pb.Member, backupName string)
 		}
 	}
 	if backupName != "" {
-		if a.RevokedNames, err = a.listDeletedIdentities(); err != nil {
+		if a.RevokedNames, err = a.listDeletedIdentities(cell, members); err != nil {
 			return err
 		}
 	}

@@ -5,29 +5,34 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/platform/durable"
+	"github.com/quillfern/snapws/proto/pb"
 )
 
 // A backup lacks the revocations that followed it, and a revocation does not reach the CA. But the operator deletes a revoked node's
 // directory from the CA's. So the CA records each executor that has had one, and a restored cell revokes those whose directory is gone.
-// The same holds for each storage node that has joined a cell, which may have joined and left after the backup.
+// The same holds for each storage node of that cell, which may have come and left after the backup.
 
-// issuedDirectoryName has an empty file for each such node. That of a storage node has its qualified name.
+// issuedDirectoryName has a file for each such node. That of an executor is empty. That of a storage node has its qualified name, and its cell as content.
 const issuedDirectoryName = "issued"
 
-// recordIdentity does nothing unless directory is the CA's own copy of the identity of an executor, or of a storage node that joins.
+// recordIdentity does nothing unless directory is the CA's own copy of the identity.
 func (a *Authority) recordIdentity(directory string, subject identity.Subject) error {
-	if subject.Role == identity.Storage && subject.NodeID == 0 || directory != a.GetNodeDirectory(subject.Name) {
+	if directory != a.GetNodeDirectory(subject.Name) {
 		return nil
 	}
-	issuedDirectory := filepath.Join(a.directory, issuedDirectoryName)
+	issuedDirectory, cell := filepath.Join(a.directory, issuedDirectoryName), ""
 	if err := durable.MakeDirectories(issuedDirectory, 0o700); err != nil {
 		return err
+	} else if subject.Role == identity.Storage {
+		cell = strconv.Itoa(a.findCell(directory, subject))
 	}
-	return os.WriteFile(filepath.Join(issuedDirectory, getRecordedName(subject)), nil, 0o600)
+	return os.WriteFile(filepath.Join(issuedDirectory, getRecordedName(subject)), []byte(cell), 0o600)
 }
 
 func getRecordedName(subject identity.Subject) string {
@@ -37,16 +42,22 @@ func getRecordedName(subject identity.Subject) string {
 	return subject.Name
 }
 
-// listDeletedIdentities returns the recorded nodes that no longer have a directory.
-func (a *Authority) listDeletedIdentities() (names []string, _ error) {
-	entries, err := os.ReadDir(filepath.Join(a.directory, issuedDirectoryName))
+// listDeletedIdentities returns the recorded executors and storage nodes of cell that no longer have a directory.
+// It omits an earlier founder whose name one of founders takes, since their certificates do not differ.
+func (a *Authority) listDeletedIdentities(cell int, founders []*pb.Member) (names []string, _ error) {
+	issuedDirectory := filepath.Join(a.directory, issuedDirectoryName)
+	entries, err := os.ReadDir(issuedDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for _, entry := range entries {
-		isDeleted, checkErr := a.isDeleted(entry.Name())
-		if err = errors.Join(err, checkErr); isDeleted {
-			names = append(names, entry.Name())
+		name := entry.Name()
+		recordedCell, readErr := os.ReadFile(filepath.Join(issuedDirectory, name))
+		isDeleted, checkErr := a.isDeleted(name)
+		isFounder := slices.ContainsFunc(founders, func(member *pb.Member) bool { return identity.GetQualifiedName(member.GetName(), 0) == name })
+		isOfOtherCell := len(recordedCell) > 0 && string(recordedCell) != strconv.Itoa(cell)
+		if err = errors.Join(err, readErr, checkErr); isDeleted && !isFounder && !isOfOtherCell {
+			names = append(names, name)
 		}
 	}
 	return names, err

@@ -11,20 +11,21 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-func TestRestoreRevokesAStorageNodeThatJoinedAndWasDeleted(t *testing.T) {
+func TestRestoreRevokesTheDeletedStorageNodesOfItsCell(t *testing.T) {
 	authority, err := CreateAuthority(t.TempDir(), []*pb.Member{{Name: "founder", Zone: "a", Address: "127.0.0.1:1"}}, "")
 	require.NoError(t, err)
 	issueIdentity := func(name string, nodeID uint64) {
 		subject := identity.Subject{Name: name, Role: identity.Storage, Zone: "a", NodeID: nodeID}
 		require.NoError(t, authority.IssueIdentity(authority.GetNodeDirectory(name), subject, time.Hour))
 	}
-	for name, nodeID := range map[string]uint64{"founder": 0, "deleted": 7, "replaced": 8, "retained": 9} {
+	require.NoError(t, authority.FoundCell(1, []*pb.Member{{Name: "other", Zone: "a", Address: "127.0.0.1:3"}}, ""))
+	for name, nodeID := range map[string]uint64{"founder": 0, "restored": 0, "other": 0, "deleted": 7, "replaced": 8, "retained": 9} {
 		issueIdentity(name, nodeID)
 	}
-	for _, name := range []string{"founder", "deleted", "replaced"} {
+	for _, name := range []string{"founder", "restored", "other", "deleted", "replaced"} {
 		require.NoError(t, os.RemoveAll(authority.GetNodeDirectory(name)))
 	}
 	issueIdentity("replaced", 10)
 	require.NoError(t, authority.FoundCell(0, []*pb.Member{{Name: "restored", Zone: "a", Address: "127.0.0.1:2"}}, "backup"))
-	require.Equal(t, []string{"deleted#7", "replaced#8"}, authority.RevokedNames)
+	require.Equal(t, []string{"deleted#7", "founder#0", "replaced#8"}, authority.RevokedNames)
 }
