@@ -139,3 +139,17 @@ func TestChoiceBesideEditsNeedsNoDeletions(t *testing.T) {
 		}
 	})
 }
+
+func TestEachCopyInAnExcludedTreeIsFound(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "seq 3 > r").setRules(moveRules)
+		r := w.mount(0, "mkdir -p $(seq -f old/%g/a/b 12); tee $(seq -f old/%g/a/b/copy 12) < r; rm r")
+		var options client.CommitOptions
+		for range 12 {
+			_, target, _ := strings.Cut(r.failCommit(options, client.ErrInvalidArgument).Message, `--save "`)
+			target, _, _ = strings.Cut(target, `"`)
+			options.Omit = append(options.Omit, target)
+		}
+		r.commit(options)
+	})
+}

@@ -36,9 +36,8 @@ func compileAtomicRule(text string) (atomicRule, error) {
 	}
 }
 
-// findRuleGroup returns the union of the groups that the atomic rules give name in directory, or nil.
-func (r *Rules) findRuleGroup(directory, name string) (group *Group) {
-	target := manifest.JoinPath(directory, name)
+// findRuleGroup returns the union of the groups that the atomic rules give target, a child of directory, or nil.
+func (r *Rules) findRuleGroup(directory, target string) (group *Group) {
 	for _, rule := range r.atomic {
 		switch {
 		case !rule.matches(target):

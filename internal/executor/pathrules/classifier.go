@@ -83,7 +83,7 @@ func (c *Classifier) findPathGroup(target string) *Group {
 	if directory.group != nil {
 		return directory.group
 	}
-	return c.findGroup(directory, name, c.isOnlyDirectory(target))
+	return c.findGroup(directory, target, name, c.isOnlyDirectory(target))
 }
 
 // FindRole returns the class of target without its group. It reads no header but that of a sidecar's main file.
@@ -131,7 +131,7 @@ func (c *Classifier) classifyDirectory(target string) *directoryClass {
 		parent, name := manifest.SplitPath(target)
 		directory.parent = c.classifyDirectory(parent)
 		if directory.group = directory.parent.group; directory.group == nil {
-			directory.group = c.findGroup(directory.parent, name, true)
+			directory.group = c.findGroup(directory.parent, target, name, true)
 		}
 	}
 	for _, s := range knownStores {
@@ -155,16 +155,16 @@ func (c *Classifier) isOnlyDirectory(target string) (isDirectory bool) {
 	return isDirectory
 }
 
-// findGroup returns the group that has name as a root in directory.
-func (c *Classifier) findGroup(directory *directoryClass, name string, isDirectory bool) *Group {
-	group := c.rules.findRuleGroup(directory.path, name)
+// findGroup returns the group that has target, which is name in directory, as a root.
+func (c *Classifier) findGroup(directory *directoryClass, target, name string, isDirectory bool) *Group {
+	group := c.rules.findRuleGroup(directory.path, target)
 	for _, s := range directory.stores {
 		if s.members.Match(name) {
 			group = group.Join(&Group{Directory: directory.path, Globs: []GroupGlob{{Name: s.members}}})
 		}
 	}
 	if !isDirectory {
-		if fileGroup := c.findFileGroup(directory.path, name); fileGroup != nil && (c.IsInstalled == nil || !c.IsInstalled(directory.path)) {
+		if fileGroup := c.findFileGroup(directory.path, target, name); fileGroup != nil && (c.IsInstalled == nil || !c.IsInstalled(directory.path)) {
 			group = group.Join(fileGroup)
 		}
 	}
@@ -179,17 +179,19 @@ func (c *Classifier) findGroup(directory *directoryClass, name string, isDirecto
 }
 
 // findFileGroup returns the group that name has as a main file or a sidecar, or nil. A sidecar is in the groups of its main file.
-func (c *Classifier) findFileGroup(directory, name string) (group *Group) {
+func (c *Classifier) findFileGroup(directory, target, name string) (group *Group) {
 	mainName, _, _ := c.findMainFile(directory, name)
+	mainPath := target
 	if mainName != name {
-		group = NewSubtreeGroup(manifest.JoinPath(directory, name)).Join(c.rules.findRuleGroup(directory, mainName))
+		mainPath = manifest.JoinPath(directory, mainName)
+		group = NewSubtreeGroup(target).Join(c.rules.findRuleGroup(directory, mainPath))
 	}
-	mainPath := manifest.JoinPath(directory, mainName)
 	file := c.inspectMainFile(mainPath)
 	// For a file whose header is unknown, a needless group only adds preconditions.
 	isAssumed := file.store == nil && (file.isUnknown || mainName != name && !hasKnownExtension(mainName))
+	extension := path.Ext(mainName)
 	for _, s := range knownStores {
-		if s.magic != "" && (s == file.store || s == file.savedStore || isAssumed || slices.Contains(s.extensions, path.Ext(mainName))) {
+		if s.magic != "" && (s == file.store || s == file.savedStore || isAssumed || slices.Contains(s.extensions, extension)) {
 			group = group.Join(c.newFileGroup(s, mainPath))
 		}
 	}
@@ -198,6 +200,9 @@ func (c *Classifier) findFileGroup(directory, name string) (group *Group) {
 
 // findMainFile returns the name of the main file of which name is a sidecar, or else name itself.
 func (c *Classifier) findMainFile(directory, name string) (mainName string, role Role, storeName string) {
+	if !mayBeSidecar(name) {
+		return name, Data, ""
+	}
 	for _, s := range knownStores {
 		for _, candidate := range s.sidecars {
 			mainName, ok := candidate.findMainName(name)

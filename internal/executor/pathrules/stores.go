@@ -181,3 +181,16 @@ func (s sidecar) findMainName(name string) (string, bool) {
 	}
 	return stem + s.mainSuffix, manifest.ValidatePath(stem+s.mainSuffix) == nil
 }
+
+// endsSidecar is true for the last byte of each sidecar's suffix.
+var endsSidecar = func() (isLastByte [256]bool) {
+	for _, s := range knownStores {
+		for _, candidate := range s.sidecars {
+			isLastByte[candidate.suffix[len(candidate.suffix)-1]] = true
+		}
+	}
+	return isLastByte
+}()
+
+// mayBeSidecar spares most names the comparison with each suffix.
+func mayBeSidecar(name string) bool { return name != "" && endsSidecar[name[len(name)-1]] }

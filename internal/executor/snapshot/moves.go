@@ -6,9 +6,12 @@ import (
 	"errors"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/executor/snapshot/renames"
@@ -55,39 +58,55 @@ func (c *Capture) ListScannedFiles(isAcceptedSize func(int64) bool) (paths []str
 	return paths
 }
 
-// ListExcludedFiles returns the accepted files that CaptureOptions.Exclude left out, outside the directories that isSkipped accepts. They have no chunks.
+// maxExcludedWalkerCount bounds the goroutines of one call of ListExcludedFiles.
+const maxExcludedWalkerCount = 8
+
+// ListExcludedFiles returns the accepted files that CaptureOptions.Exclude left out, outside the directories that isSkipped accepts.
+// They are in path order, and have no chunks. It calls both functions concurrently.
 func (c *Capture) ListExcludedFiles(
 	ctx context.Context, isAccepted func(path string, size int64) bool, isSkipped func(path string) bool,
 ) (files []manifest.Entry, _ error) {
+	var mutex sync.Mutex
 	addFile := func(directory int, name, path string) {
 		var stat unix.Stat_t
 		if unix.Fstatat(directory, name, &stat, unix.AT_SYMLINK_NOFOLLOW) == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && isAccepted(path, stat.Size) {
+			mutex.Lock()
+			defer mutex.Unlock()
 			files = append(files, manifest.Entry{Path: path, Kind: manifest.File, Size: stat.Size, ModifiedNanos: convertToNanos(stat.Mtim)})
 		}
 	}
-	for _, skipped := range c.Skipped {
-		if skipped.Reason != ReasonExcluded || c.directory == nil || isSkipped(skipped.Path) {
-			continue
+	addEntries := func(directory int, path string, entries []os.DirEntry) error {
+		for _, entry := range entries {
+			addFile(directory, entry.Name(), manifest.JoinPath(path, entry.Name()))
 		}
-		parentPath, name := manifest.SplitPath(skipped.Path)
+		return ctx.Err()
+	}
+	var walkers errgroup.Group
+	walkers.SetLimit(min(runtime.GOMAXPROCS(0), maxExcludedWalkerCount))
+	var walkPath func(path string) error
+	walkPath = func(path string) error {
+		parentPath, name := manifest.SplitPath(path)
 		parent, err := c.scanner.openPath(int(c.directory.Fd()), cmp.Or(parentPath, "."), unix.O_PATH|unix.O_DIRECTORY, c.scanner.resolveFlags)
 		if errno, _ := errors.AsType[unix.Errno](err); err != nil && c.scanner.isReplacementError(errno) {
-			continue
+			return nil
 		} else if err != nil {
-			return nil, NewPathError("open", parentPath, err)
+			return NewPathError("open", parentPath, err)
 		}
-		addFile(parent, name, skipped.Path)
-		err = renames.WalkDirectories(parent, skipped.Path, func(directory int, path string, entries []os.DirEntry) error {
-			for _, entry := range entries {
-				addFile(directory, entry.Name(), manifest.JoinPath(path, entry.Name()))
-			}
-			return ctx.Err()
-		}, isSkipped)
-		if unix.Close(parent); err != nil {
-			return nil, err
+		defer unix.Close(parent)
+		addFile(parent, name, path)
+		// An idle walker takes over a subdirectory.
+		return renames.WalkDirectories(parent, path, addEntries, func(child string) bool {
+			return isSkipped(child) || walkers.TryGo(func() error { return walkPath(child) })
+		})
+	}
+	for _, skipped := range c.Skipped {
+		if skipped.Reason == ReasonExcluded && c.directory != nil && !isSkipped(skipped.Path) {
+			walkers.Go(func() error { return walkPath(skipped.Path) })
 		}
 	}
-	return files, ctx.Err()
+	err := walkers.Wait()
+	slices.SortFunc(files, func(a, b manifest.Entry) int { return strings.Compare(a.Path, b.Path) })
+	return files, cmp.Or(err, ctx.Err())
 }
 
 // InspectExcludedFile calls inspect with the content of the file at path, unless it cannot be opened or its data is in an overlay's base.
