@@ -20,5 +20,6 @@ Outputs cannot be refused, since any other commit omits them. For those the seco
 The first version had the last row only for `--save`. A tester made the output a move's target, and tracked it with Git: both lost it. It is now decided once, in `forkhistory.go`, and the commit's own rules do the rest.
 
 `TestForkMergesEqualAMountOrAreRejected` sends one history through a fork and through a mount.
+`TestRandomForkHistoriesGiveTheAncestorOfAMount` compares the ancestors for 2,000 seeded histories without a cluster. Two planted mistakes failed it.
 
 **Left.** The rest of a partly merged proposal is `superseded`. That needs a mark for each path of a checkpoint, in storage.

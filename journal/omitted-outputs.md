@@ -11,6 +11,7 @@
 
 Once another commit has come after the base, storage omits every optional change until a rebase. So the executor can do the same, with the same decision of what is optional.
 A change that stops being optional is simply saved. `TestOmissionDoesNotChangeALaterSave` checks that `commit; commit --save P` equals `commit --save P`.
+`TestRandomOmissionsHideNothingFromALaterSave` does so without a cluster, and two planted mistakes failed it.
 
 ## What it took beyond that
 

@@ -52,6 +52,8 @@ a later `git switch` would revert upstream's uncommitted edits, unless its check
 | pallets/itsdangerous | an empty virtual environment, `compileall`, one file of pytest tests | 32 of 32 |
 | dtolnay/semver, without its dependencies | `cargo build`, one file of tests | 32 of 32 |
 
+A later build gave 32 of 32 again: on the generated project, on vercel/ms with only TypeScript and husky installed, on more-itertools with an empty virtual environment, and on strsim-rs.
+
 `TestOrdinaryWorkIsSavedBesideAConcurrentCommit` has eleven kinds of deletion and move beside a build, on the workspace's branch and on another.
 
 ## Tests
