@@ -97,9 +97,23 @@ type extent struct {
 	address int64
 }
 
+// A SparseFile can receive an image.
+type SparseFile interface {
+	io.WriterAt
+	Truncate(size int64) error
+}
+
 // Write writes the image to an empty file, which becomes sparse.
-func (i Image) Write(file io.WriterAt) error {
+// It sets the size first, because XFS allocates ahead of each write that extends a file, and would keep those blocks in the holes.
+func (i Image) Write(file SparseFile) error {
 	const maxWriteBytes = 1 << 20
+	var bodyBytes int64
+	for index, current := range i.extents {
+		bodyBytes = max(bodyBytes, current.address+int64(len(i.getExtentData(index))))
+	}
+	if err := file.Truncate(i.bodyOffset + bodyBytes); err != nil {
+		return err
+	}
 	if _, err := file.WriteAt(i.blockMap, i.blockMapOffset); err != nil {
 		return err
 	}

@@ -25,6 +25,24 @@ func TestIndependentReadersAcceptAnImage(t *testing.T) {
 	t.Run("spaced", func(t *testing.T) { checkImage(t, false, "", 8000) })
 }
 
+// An extentRecorder rejects a write that would extend its file, for which XFS allocates more than was written.
+type extentRecorder struct {
+	*os.File
+	truncatedSize, writtenEnd int64
+}
+
+func (r *extentRecorder) Truncate(size int64) error {
+	r.truncatedSize = size
+	return r.File.Truncate(size)
+}
+
+func (r *extentRecorder) WriteAt(data []byte, offset int64) (int, error) {
+	if r.writtenEnd = max(r.writtenEnd, offset+int64(len(data))); r.writtenEnd > r.truncatedSize {
+		return 0, fmt.Errorf("a write ends at offset %d, beyond the size %d", r.writtenEnd, r.truncatedSize)
+	}
+	return r.File.WriteAt(data, offset)
+}
+
 func checkImage(t *testing.T, isCompact bool, prefix string, fileCount int) {
 	content := append(bytes.Repeat([]byte{1}, chunk.MaxSize), bytes.Repeat([]byte{2}, 5000)...)
 	hashes := chunk.Split(content)
@@ -50,7 +68,9 @@ func checkImage(t *testing.T, isCompact bool, prefix string, fileCount int) {
 	file, err := os.Create(filepath.Join(directory, "image"))
 	require.NoError(t, err)
 	defer file.Close()
-	require.NoError(t, image.Write(file))
+	recorder := &extentRecorder{File: file}
+	require.NoError(t, image.Write(recorder))
+	require.Equal(t, recorder.truncatedSize, recorder.writtenEnd)
 
 	root, err := reference.Open(file, reference.WithExtraDevices(bytes.NewReader(first), bytes.NewReader(second)))
 	require.NoError(t, err)
