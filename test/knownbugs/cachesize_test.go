@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 	"github.com/quillfern/snapws/test/testcommand"
 )
@@ -44,7 +43,7 @@ func TestLargeManifestKeepsTheCacheWithinItsSize(t *testing.T) {
 	requireWithinLimit()
 }
 
-func TestRecoveredManifestExceedsTheCacheSize(t *testing.T) {
+func TestRecoveredManifestKeepsTheCacheWithinItsSize(t *testing.T) {
 	const cacheSize = 1_000_000
 	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
 	f.createLinkWorkspace(3000)
@@ -53,15 +52,15 @@ func TestRecoveredManifestExceedsTheCacheSize(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(f.executor.DataDirectory, "cache")))
 	f.executor.Argv = append(f.executor.Argv, fmt.Sprint("--cache-size=", cacheSize))
 	f.executor.Restart()
-	_, err := f.client.GetStatus(t.Context(), mount)
+	require.NoError(t, os.WriteFile(filepath.Join(mount, "result"), []byte("work"), 0o644))
+	_, err := f.client.Commit(t.Context(), mount, client.CommitOptions{})
 	require.NoError(t, err)
 	f.executor.Stop()
-	expectedfailure.Run(t, "recovered-manifest-exceeds-the-cache-size", `^the cache has \d+ bytes`, func() error {
-		if byteCount := f.measureCache(); byteCount > cacheSize {
-			return fmt.Errorf("the cache has %d bytes, and --cache-size is %d", byteCount, cacheSize)
-		}
-		return nil
-	})
+	require.LessOrEqual(t, f.measureCache(), int64(cacheSize))
+	f.executor.Restart()
+	status, err := f.client.GetStatus(t.Context(), mount)
+	require.NoError(t, err)
+	require.Empty(t, status.Changes)
 }
 
 // createLinkWorkspace creates the workspace "links", which has a large manifest and no content.

@@ -115,12 +115,21 @@ func (w *Workspace) PutTree(key TreeKey, tree manifest.Tree) error {
 	return nil
 }
 
-// newTreeChange needs the mutex. isNew is false if tree is cached under key.
+// hasTree needs the mutex.
+func (w *Workspace) hasTree(key TreeKey, tree manifest.Tree) bool {
+	known, found := w.trees[key]
+	return found && known.Digest() == tree.Digest()
+}
+
+// newTreeChange needs the mutex. isNew is false if the log has tree under key.
 func (w *Workspace) newTreeChange(key TreeKey, tree manifest.Tree) (_ treeChange, isNew bool) {
-	if known, found := w.trees[key]; found && known.Digest() == tree.Digest() {
+	if w.hasTree(key, tree) && !w.isMemoryOnly[key] {
 		return treeChange{key: key, tree: tree}, false
 	}
 	parent := w.findNearest(key)
+	if w.isMemoryOnly[parent] {
+		parent = TreeKey{}
+	}
 	return treeChange{key: key, tree: tree, parentKey: parent, parent: w.trees[parent]}, true
 }
 
@@ -137,9 +146,10 @@ func (w *Workspace) putTree(prepared treeChange) {
 	defer w.unloggedMutex.Unlock()
 	w.unlogged = append(w.unlogged, change)
 	w.trees[change.key] = change.tree
+	delete(w.isMemoryOnly, change.key)
 }
 
-// FlushManifests writes the manifests that Pin added. It does not sync them.
+// FlushManifests writes the manifests that PutTree added. It does not sync them.
 func (w *Workspace) FlushManifests() {
 	w.flushMutex.Lock()
 	defer w.flushMutex.Unlock()
@@ -164,6 +174,8 @@ func (w *Workspace) pruneManifests() []byte {
 	w.mutex.Lock()
 	kept := w.getLiveTrees()
 	w.trees, w.unlogged = maps.Clone(kept), nil
+	maps.DeleteFunc(kept, func(key TreeKey, _ manifest.Tree) bool { return w.isMemoryOnly[key] })
+	maps.DeleteFunc(w.isMemoryOnly, func(key TreeKey, _ bool) bool { _, found := w.trees[key]; return !found })
 	w.changeWeight.Store(0)
 	w.mutex.Unlock()
 	w.flushMutex.Unlock()

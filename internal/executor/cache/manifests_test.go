@@ -38,3 +38,34 @@ func TestReclaimFreesDeadManifests(t *testing.T) {
 	require.True(t, w.Reclaim())
 	require.NoError(t, w.PutTree(TreeKey{Generation: v.generation}, v.tree))
 }
+
+func TestPinnedManifestWithoutRoomIsStoredOnceThereIsRoom(t *testing.T) {
+	directory, workspaceID, v := t.TempDir(), id.New[id.Workspace](), version{}.replaceFiles(0, 4000, 8)
+	c, key := openCache(t, directory, 100_000), TreeKey{Generation: v.generation}
+	w, err := c.Acquire(workspaceID)
+	require.NoError(t, err)
+	pin := w.Pin(id.Mount{}, key, v.tree)
+	w.FlushManifests()
+	require.NoError(t, w.manifestLog.rewrite(w.pruneManifests))
+	logBytes, _ := w.manifestLog.getStatus()
+	require.Zero(t, logBytes)
+	_, found := pin.FindTree(v.tree.Digest())
+	require.True(t, found)
+
+	// A difference from the pinned manifest would fit, but could not be loaded.
+	next := v.replaceFiles(0, 1, 8)
+	nextKey := TreeKey{Generation: next.generation}
+	require.True(t, apierror.HasCode(w.PutTree(nextKey, next.tree), apierror.NoSpace))
+	c.config.SizeLimit = 10_000_000
+	require.NoError(t, w.PutTree(key, v.tree))
+	require.NoError(t, w.PutTree(nextKey, next.tree))
+	pin.Release()
+	w.Release()
+	require.NoError(t, c.Close())
+
+	w, err = openCache(t, directory, 0).Acquire(workspaceID)
+	require.NoError(t, err)
+	defer w.Release()
+	_, found = w.GetTree(nextKey)
+	require.True(t, found)
+}

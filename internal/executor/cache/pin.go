@@ -44,12 +44,19 @@ type Pin struct {
 }
 
 // Pin pins a manifest that the caller has checked. holder is zero for a pin that ends with the process.
-// Unlike PutTree, it caches the manifest even if that exceeds the limit.
+// A manifest that is not cached, and that PutTree has no room for, stays only in memory.
 func (w *Workspace) Pin(holder id.Mount, key TreeKey, tree manifest.Tree) *Pin {
 	w.Retain()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.putTree(treeChange{key: key, tree: tree})
+	for !w.hasTree(key, tree) { // pruneManifests can drop it while the mutex is released.
+		w.mutex.Unlock()
+		err := w.PutTree(key, tree)
+		if w.mutex.Lock(); err != nil && !w.hasTree(key, tree) {
+			w.trees[key], w.isMemoryOnly[key] = tree, true
+		}
+	}
+	w.touchMember(key)
 	w.pinCounts[key]++
 	return &Pin{holder: holder, workspaceID: w.ID(), key: key, tree: tree, workspace: w}
 }

@@ -52,7 +52,8 @@ type Workspace struct {
 	completeKey       TreeKey
 	watchers          map[chunk.Hash][]*Watcher
 	trees             map[TreeKey]manifest.Tree
-	members           []*member // The one that was used last is last.
+	isMemoryOnly      map[TreeKey]bool // The keys of trees that the manifest log had no room for.
+	members           []*member        // The one that was used last is last.
 	pinCounts         map[TreeKey]int
 	// compactedUsage is the disk usage after the last search for dead chunks.
 	compactedUsage int64
@@ -63,7 +64,7 @@ type Workspace struct {
 func loadWorkspace(c *Cache, s *slot) (*Workspace, error) {
 	w := &Workspace{
 		cache: c, slot: s, directory: c.getDirectory(s.id), watchers: make(map[chunk.Hash][]*Watcher),
-		trees: make(map[TreeKey]manifest.Tree), pinCounts: make(map[TreeKey]int),
+		trees: make(map[TreeKey]manifest.Tree), pinCounts: make(map[TreeKey]int), isMemoryOnly: make(map[TreeKey]bool),
 	}
 	w.indexLog = recordLog{path: filepath.Join(w.directory, "index"), addUsage: s.addUsage}
 	w.manifestLog = recordLog{path: filepath.Join(w.directory, "manifests"), addUsage: s.addUsage}
