@@ -231,6 +231,8 @@ type DeviceEvent struct {
 	HasStandby bool `protobuf:"varint,7,opt,name=has_standby,json=hasStandby,proto3" json:"has_standby,omitempty"`
 	// With ready: the server knows add_hold_id.
 	SupportsHolds bool `protobuf:"varint,8,opt,name=supports_holds,json=supportsHolds,proto3" json:"supports_holds,omitempty"`
+	// With ticket: the server has no descriptors to spare, and has not handled that request.
+	IsRejected    bool `protobuf:"varint,9,opt,name=is_rejected,json=isRejected,proto3" json:"is_rejected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +338,13 @@ func (x *DeviceEvent) GetHasStandby() bool {
 func (x *DeviceEvent) GetSupportsHolds() bool {
 	if x != nil {
 		return x.SupportsHolds
+	}
+	return false
+}
+
+func (x *DeviceEvent) GetIsRejected() bool {
+	if x != nil {
+		return x.IsRejected
 	}
 	return false
 }
@@ -918,7 +927,7 @@ const file_device_proto_rawDesc = "" +
 	"closeMount\x12 \n" +
 	"\vadd_hold_id\x18\b \x01(\x04H\x00R\taddHoldId\x12(\n" +
 	"\x0frelease_hold_id\x18\t \x01(\x04H\x00R\rreleaseHoldIdB\v\n" +
-	"\toperation\"\xbc\x02\n" +
+	"\toperation\"\xdd\x02\n" +
 	"\vDeviceEvent\x12\x18\n" +
 	"\x06ticket\x18\x01 \x01(\x04H\x00R\x06ticket\x128\n" +
 	"\tinherited\x18\x02 \x01(\v2\x18.snapws.v1.DeviceSegmentH\x00R\tinherited\x12\x16\n" +
@@ -930,7 +939,9 @@ const file_device_proto_rawDesc = "" +
 	"completeId\x12\x1f\n" +
 	"\vhas_standby\x18\a \x01(\bR\n" +
 	"hasStandby\x12%\n" +
-	"\x0esupports_holds\x18\b \x01(\bR\rsupportsHoldsB\a\n" +
+	"\x0esupports_holds\x18\b \x01(\bR\rsupportsHolds\x12\x1f\n" +
+	"\vis_rejected\x18\t \x01(\bR\n" +
+	"isRejectedB\a\n" +
 	"\x05event\"n\n" +
 	"\rDeviceSegment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +

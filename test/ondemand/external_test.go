@@ -15,6 +15,17 @@ import (
 	"github.com/quillfern/snapws/test/testcommand"
 )
 
+// startExternalServer restarts the executor with a server that lasts until the end of the test.
+func (f *fixture) startExternalServer() *os.Process {
+	f.executor.Kill()
+	server := exec.Command(f.Binary, "device-server", "--persistent", f.executor.DataDirectory)
+	require.NoError(f, testcommand.LogErrors(f, server).Start())
+	f.Cleanup(func() { require.NoError(f, server.Process.Kill()); require.Error(f, server.Wait()) })
+	f.executor.Argv = append(f.executor.Argv, "--external-device-server")
+	f.executor.Restart()
+	return server.Process
+}
+
 func TestExternalDeviceServerOutlastsItsExecutors(t *testing.T) {
 	forEachAttachmentWithConfig(t, onlyOnDemand, newSmallConfig(), smallSpec, func(f *fixture) {
 		f.onDemand.Lazy = true // Without a standby, the default is complete.
@@ -22,12 +33,7 @@ func TestExternalDeviceServerOutlastsItsExecutors(t *testing.T) {
 			marker, _ := os.ReadFile(f.executor.GetDeviceMarkerPath()) // It is absent between two instances.
 			return string(marker)
 		}
-		f.executor.Kill()
-		server := exec.Command(f.Binary, "device-server", "--persistent", f.executor.DataDirectory)
-		require.NoError(f, testcommand.LogErrors(f, server).Start())
-		defer func() { require.NoError(f, server.Process.Kill()); require.Error(f, server.Wait()) }()
-		f.executor.Argv = append(f.executor.Argv, "--external-device-server")
-		f.executor.Restart()
+		server := f.startExternalServer()
 
 		// An executor that ends without mounts leaves the server idle.
 		f.discardMount(f.mountIncomplete())
@@ -46,7 +52,7 @@ func TestExternalDeviceServerOutlastsItsExecutors(t *testing.T) {
 		require.NoError(f, <-comparison)
 		require.NoError(f, f.commitFile(mount, client.CommitOptions{}))
 		require.Zero(f, f.executor.FindDeviceServer(), "the executor started a server of its own")
-		process, err := procfs.NewProc(server.Process.Pid)
+		process, err := procfs.NewProc(server.Pid)
 		require.NoError(f, err)
 		arguments, err := process.CmdLine()
 		require.NoError(f, err)

@@ -49,6 +49,8 @@ type fixture struct {
 	source   string
 	// onDemand gives an incomplete mount.
 	onDemand client.MountOptions
+	// downloads blocks the background downloads of a fixture from startWithWrappers.
+	downloads *testcluster.Failpoint
 }
 
 // forEachAttachment runs test with virtual files that EROFS reads directly, through loop devices as on old kernels,

@@ -23,7 +23,7 @@ func startWithWrappers(t *testing.T) *fixture {
 	config.Backend = testcluster.Overlay
 	cluster := testcluster.Init(t, config)
 	f := &fixture{T: t, Cluster: cluster, executor: cluster.Executors[1], spec: smallSpec, source: cluster.NewPath()}
-	withoutBackgroundDownloads(f.executor)
+	f.downloads = f.executor.BlockAt("fetch.before-completion")
 	cluster.StartAll()
 	require.NoError(t, tree.Generate(f.source, f.spec))
 	cluster.Create(workspace, f.source)

@@ -13,22 +13,20 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestPausedDeviceServerBlocksAnExecutorRestart(t *testing.T) {
-	forEachAttachment(t, []injection{withoutBackgroundDownloads}, nil, func(f *fixture) {
-		mount := f.mountIncomplete()
-		serverID := f.executor.FindDeviceServer()
-		require.Positive(f, serverID)
-		require.NoError(f, syscall.Kill(serverID, syscall.SIGSTOP))
-		defer syscall.Kill(serverID, syscall.SIGCONT) //nolint:errcheck // It matters only after a failure.
-		testcluster.WaitUntilStopped(f, serverID)
-		f.executor.Kill()
-		expectedfailure.Run(f, "paused-device-server-blocks-a-restart", `the device server of ".*" does not answer`, func() error {
-			// The embedded node's methods return the error of an executor that exits.
-			require.NoError(f, f.executor.Node.Start())
-			return f.executor.Node.WaitReady(f.Context())
-		})
-		require.NoError(f, syscall.Kill(serverID, syscall.SIGCONT))
-		f.executor.Restart()
-		require.NoError(f, f.commitFile(mount, client.CommitOptions{}))
+func TestPausedExternalDeviceServerBlocksAnExecutorRestart(t *testing.T) {
+	f := startWithWrappers(t)
+	server := f.startExternalServer()
+	mount := f.Mount(f.executor, workspace, client.MountOptions{Lazy: true})
+	require.False(t, mount.Complete)
+	require.NoError(t, server.Signal(syscall.SIGSTOP))
+	testcluster.WaitUntilStopped(t, server.Pid)
+	f.executor.Kill()
+	expectedfailure.Run(t, "paused-device-server-blocks-a-restart", `the device server of ".*" does not answer`, func() error {
+		// The embedded node's methods return the error of an executor that exits.
+		require.NoError(t, f.executor.Node.Start())
+		return f.executor.Node.WaitReady(t.Context())
 	})
+	require.NoError(t, server.Signal(syscall.SIGCONT))
+	f.executor.Restart()
+	require.NoError(t, f.commitFile(mount, client.CommitOptions{}))
 }

@@ -75,3 +75,13 @@ func TestLoopDeviceSwitchResumesAStoppedServer(t *testing.T) {
 	f.requireIntact(mount, readers)
 	testcluster.WaitUntil(t, "the mount is complete", func() bool { return f.describe(mount).Complete })
 }
+
+func TestStartingExecutorResumesAStoppedServer(t *testing.T) {
+	f := startWithWrappers(t)
+	mount := f.mountIncomplete()
+	serverID, _ := f.waitForStandby()
+	require.NoError(t, syscall.Kill(serverID, syscall.SIGSTOP))
+	testcluster.WaitUntilStopped(t, serverID)
+	f.executor.Restart()
+	require.NoError(t, f.readAndCommit(mount))
+}

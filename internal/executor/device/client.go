@@ -209,7 +209,11 @@ func (c *Client) dialServer(deadline time.Time) ([]Inherited, error) {
 	}
 	session := newSession(c, newConnection(socket))
 	defer close(session.handshakeDone)
-	inherited, err := session.readHandshake(deadline)
+	var inherited []Inherited
+	err = session.runWithServerResumed(c.config.ServerArguments != nil, func() (err error) {
+		inherited, err = session.readHandshake(deadline)
+		return err
+	})
 	if err != nil {
 		session.close()
 		return nil, err

@@ -24,7 +24,7 @@ import (
 // During that wait the kernel holds the device's lock, on which sync(2) and each search of the loop devices block, in every process of
 // the machine. So a switch begins only just after the server has responded, and resumes a server that was stopped since then.
 
-// serverResumeInterval is the time between two SIGCONT signals for the server while a switch waits.
+// serverResumeInterval is the time between two SIGCONT signals for the server while a switch or a handshake waits.
 const serverResumeInterval = 200 * time.Millisecond
 
 // announceComplete requires the mutex.
@@ -99,8 +99,16 @@ func (s *Session) switchDevice(device, sharedFile *os.File) error {
 		return nil //nolint:nilerr // The session has ended, and the next one is told of the segment again.
 	}
 	failpoint.Reach("device.before-switch")
+	return s.runWithServerResumed(s.hasStandby, func() error { return loopdevice.ReplaceFile(device, file) })
+}
+
+// runWithServerResumed calls function, which waits for the server. A server that a supervisor runs, for which isOwnServer is false, gets no signal.
+func (s *Session) runWithServerResumed(isOwnServer bool, function func() error) error {
+	if !isOwnServer {
+		return function()
+	}
 	result := make(chan error, 1)
-	go func() { result <- loopdevice.ReplaceFile(device, file) }()
+	go func() { result <- function() }()
 	for {
 		select {
 		case err := <-result:
@@ -115,7 +123,7 @@ func (s *Session) switchDevice(device, sharedFile *os.File) error {
 func (s *Session) resumeServer() {
 	if socket, err := s.connection.SyscallConn(); err == nil {
 		_ = socket.Control(func(descriptor uintptr) { // A closed connection has no server to resume.
-			if peer, err := unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil && peer.Pid > 1 && s.hasStandby {
+			if peer, err := unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil && peer.Pid > 1 {
 				_ = unix.Kill(-int(peer.Pid), unix.SIGCONT) // The group may have exited.
 			}
 		})

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/descriptorlimit"
 	"github.com/quillfern/snapws/internal/platform/durable"
 	"github.com/quillfern/snapws/internal/platform/socketpath"
 	"github.com/quillfern/snapws/proto/pb"
@@ -326,7 +327,10 @@ func (s *server) removeUnused() {
 func (s *server) handleRequest(executor *connection) error {
 	var request pb.DeviceRequest
 	files, err := executor.peekMessage(&request)
-	if err != nil {
+	if errors.Is(err, errDescriptorsTruncated) || request.GetAdd() != nil && !s.hasSpareDescriptors() {
+		closeFiles(files)
+		return rejectRequest(executor, &request)
+	} else if err != nil {
 		return err
 	}
 	if added, ok := request.GetOperation().(*pb.DeviceRequest_AddHoldId); ok {
@@ -370,6 +374,22 @@ func (s *server) handleRequest(executor *connection) error {
 	s.mutex.Unlock()
 	if closeFiles(files); request.GetTicket() != 0 {
 		err = executor.sendMessage(&pb.DeviceEvent{Event: &pb.DeviceEvent_Ticket{Ticket: request.GetTicket()}})
+	}
+	return errors.Join(err, executor.discardMessage())
+}
+
+// hasSpareDescriptors keeps a quarter of the limit for holds, the next executor, a standby's start and the records of failures.
+func (s *server) hasSpareDescriptors() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.segments)*segmentFileCount+len(s.holds)*holdFileCount < descriptorlimit.Get()*3/4
+}
+
+// rejectRequest keeps the connection, whose end would lose the fills that follow request.
+func rejectRequest(executor *connection, request *pb.DeviceRequest) (err error) {
+	slog.Warn("too few descriptors remain for a request of the executor", "limit", descriptorlimit.Get())
+	if request.GetTicket() != 0 {
+		err = executor.sendMessage(&pb.DeviceEvent{Event: &pb.DeviceEvent_Ticket{Ticket: request.GetTicket()}, IsRejected: true})
 	}
 	return errors.Join(err, executor.discardMessage())
 }

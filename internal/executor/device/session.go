@@ -19,7 +19,10 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-var errDisconnected = apierror.New(apierror.Unavailable, "the connection to the device server ended")
+var (
+	errDisconnected = apierror.New(apierror.Unavailable, "the connection to the device server ended")
+	errRejected     = apierror.New(apierror.Busy, "the device server is at its limit of open files (RLIMIT_NOFILE): wait for downloads to end, or pass --complete")
+)
 
 // Session is a connection to one instance of the server.
 type Session struct {
@@ -45,14 +48,14 @@ type Session struct {
 	lastTicket uint64
 	// completeFiles has the announced segments whose loop devices have not been looked for yet.
 	completeFiles map[ID]*os.File
-	replies       map[uint64]chan struct{}
+	replies       map[uint64]chan *pb.DeviceEvent
 	// sendQueue starts with the request that is being sent. isStalled is set from a sendTimeout until it is empty.
 	sendQueue []queuedRequest
 	isStalled bool
 }
 
 func newSession(client *Client, connection *connection) *Session {
-	s := &Session{client: client, connection: connection, retained: map[ID]bool{}, replies: map[uint64]chan struct{}{}}
+	s := &Session{client: client, connection: connection, retained: map[ID]bool{}, replies: map[uint64]chan *pb.DeviceEvent{}}
 	s.generated, s.handshakeDone = map[ID]*generatedFile{}, make(chan struct{})
 	s.completeFiles = map[ID]*os.File{}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -149,7 +152,7 @@ func (s *Session) handleEvent(event *pb.DeviceEvent) {
 	defer s.mutex.Unlock()
 	if reply := s.replies[event.GetTicket()]; reply != nil {
 		delete(s.replies, event.GetTicket()) // A standby that takes over may repeat the ticket.
-		reply <- struct{}{}
+		reply <- event
 	}
 }
 
@@ -178,7 +181,7 @@ func (s *Session) handleMiss(miss *pb.DeviceRange) {
 
 // call returns once the server has handled request.
 func (s *Session) call(ctx context.Context, request *pb.DeviceRequest, descriptors ...int) error {
-	reply := make(chan struct{}, 1)
+	reply := make(chan *pb.DeviceEvent, 1)
 	s.mutex.Lock()
 	s.lastTicket++
 	request.Ticket, s.replies[s.lastTicket] = s.lastTicket, reply
@@ -190,7 +193,10 @@ func (s *Session) call(ctx context.Context, request *pb.DeviceRequest, descripto
 	}()
 	s.sendRequest(request, descriptors...)
 	select {
-	case <-reply:
+	case event := <-reply:
+		if event.GetIsRejected() {
+			return errRejected
+		}
 		return nil
 	case <-s.ctx.Done():
 		return errDisconnected

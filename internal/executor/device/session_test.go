@@ -51,7 +51,7 @@ func TestSessionSurvivesTruncatedDescriptors(t *testing.T) {
 	connections := newConnectionPair(t)
 	server, session := connections[0], newSession(&Client{isClosed: true}, connections[1])
 	go session.receiveEvents()
-	reply := make(chan struct{}, 1)
+	reply := make(chan *pb.DeviceEvent, 1)
 	session.mutex.Lock()
 	session.replies[1] = reply
 	session.mutex.Unlock()

@@ -51,26 +51,20 @@ func waitForStandby(t *testing.T, d directory, index int) (processID int) {
 	return processID
 }
 
-// A thread that SIGKILL has woken still takes a request that arrives before it runs.
-func TestReadThatFollowsAKillIsResentToTheStandby(t *testing.T) {
-	const killCount = 20
+// startServer also returns the server's process ID. The end of the test waits for the server's.
+func startServer(t *testing.T) (_ *Client, _ *Session, serverID int) {
 	testcluster.RequirePrivilege(t)
 	path := t.TempDir()
 	client, _, err := Open(Config{Directory: path, ServerArguments: []string{serverCommand, path}, ReadTimeout: time.Hour})
 	require.NoError(t, err)
-	defer testcluster.WaitUntil(t, "the device server has ended", func() bool { isGone, _ := client.checkServerIsGone(); return isGone })
-	defer client.Close()
+	t.Cleanup(func() {
+		client.Close()
+		testcluster.WaitUntil(t, "the device server has ended", func() bool { isGone, _ := client.checkServerIsGone(); return isGone })
+	})
 	client.Start(nil)
 	session, err := client.Connect()
 	require.NoError(t, err)
-	defer session.close()
-	if !session.hasStandby {
-		t.Skip("this kernel lacks FUSE_NOTIFY_RESEND")
-	}
-	expected := bytes.Repeat([]byte("0123456789abcdef"), maxReadBytes/16)
-	file, err := session.OpenGeneratedFile(id.New[ID](), maxReadBytes, nil, func(context.Context) ([]byte, error) { return expected, nil })
-	require.NoError(t, err)
-	defer file.Close()
+	t.Cleanup(session.close)
 	socket, err := session.connection.SyscallConn()
 	require.NoError(t, err)
 	var server *unix.Ucred
@@ -78,8 +72,22 @@ func TestReadThatFollowsAKillIsResentToTheStandby(t *testing.T) {
 		server, err = unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED)
 	}))
 	require.NoError(t, err)
+	return client, session, int(server.Pid)
+}
 
-	serverID, actual := int(server.Pid), bytes.Repeat([]byte{0}, maxReadBytes)
+// A thread that SIGKILL has woken still takes a request that arrives before it runs.
+func TestReadThatFollowsAKillIsResentToTheStandby(t *testing.T) {
+	const killCount = 20
+	client, session, serverID := startServer(t)
+	if !session.hasStandby {
+		t.Skip("this kernel lacks FUSE_NOTIFY_RESEND")
+	}
+	expected := bytes.Repeat([]byte("0123456789abcdef"), maxReadBytes/16)
+	file, err := session.OpenGeneratedFile(id.New[ID](), maxReadBytes, nil, func(context.Context) ([]byte, error) { return expected, nil })
+	require.NoError(t, err)
+	defer file.Close()
+
+	actual := bytes.Repeat([]byte{0}, maxReadBytes)
 	for index := range killCount {
 		standbyID := waitForStandby(t, client.directory, index)
 		require.NoError(t, unix.Kill(serverID, unix.SIGKILL))
