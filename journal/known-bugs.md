@@ -44,7 +44,6 @@ Mounts:
 - A lazy mount that had been read completely gave `EIO` once, after executor kills, an expired lease and collection.
 - Lazy mounts that had been read completely once stayed `complete: false` for 15 s after an executor was killed.
 - A mount in a full pool once failed to recover with an error of a Btrfs `ioctl`, and recovered later.
-- On 6d97976, a default mount stayed `complete: false` after a rebase during its download and the collection of its former base, in 3 of 3 trials.
 - An executor was once not ready for 120 s after a fault. Its log was not kept.
 
 Commits and checkpoints:
