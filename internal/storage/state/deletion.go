@@ -35,6 +35,11 @@ func (t *transaction) markDeleted(r request, workspace *pb.WorkspaceRecord) {
 	t.saveWorkspace(workspace)
 }
 
+// isLiveOrDeleted is false for nil, whose GetStatus is statusLive.
+func isLiveOrDeleted(workspace *pb.WorkspaceRecord) bool {
+	return workspace != nil && (workspace.Status == statusLive || workspace.Status == statusDeleted)
+}
+
 func isRecoverable(global *pb.GlobalRecord, workspace *pb.WorkspaceRecord) bool {
 	return workspace.GetStatus() == statusDeleted && workspace.DeletedClock > global.Clock-global.RetentionNs
 }

@@ -35,7 +35,7 @@ func (t *transaction) yieldNamespace(request *pb.YieldNamespace) (*pb.Result, er
 				return &pb.Result{InProgress: true}, nil
 			}
 			t.delete(makeKey(names, name))
-			if workspace := t.getWorkspace(workspaceID); workspace.GetStatus() == statusLive || workspace.GetStatus() == statusDeleted {
+			if workspace := t.getWorkspace(workspaceID); isLiveOrDeleted(workspace) {
 				t.displaceWorkspace(names, workspace)
 			}
 		}

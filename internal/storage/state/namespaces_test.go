@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -11,6 +12,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -60,13 +62,15 @@ func TestCellAcceptsOnlyItsOwnNamespacesAndIDs(t *testing.T) {
 func TestYieldedNamespaceIsRenamedInBoundedSteps(t *testing.T) {
 	c := statetest.New(t)
 	longName := "acme/" + strings.Repeat("n", manifest.MaxNameBytes-len("acme/"))
-	names := []string{longName, "acme/deleted", "acme-other/a"}
+	names := []string{longName, "acme/deleted", "acme/expired", "acme-other/a"}
 	for index := range 300 {
 		names = append(names, fmt.Sprint("acme/", index))
 	}
 	for _, name := range names {
 		require.NoError(t, createInCell(c, name, 0))
 	}
+	require.NoError(t, applyOperation(c, &pb.DeleteWorkspace{Workspace: "acme/expired"}))
+	c.Advance(state.DefaultRetention + time.Hour)
 	require.NoError(t, applyOperation(c, &pb.DeleteWorkspace{Workspace: "acme/deleted"}))
 	require.NoError(t, applyOperation(c, &pb.SetQuotaRequest{Prefix: "acme/", MaxWorkspaces: new(int64(1000))}))
 	epoch := c.Apply(statetest.NewCommand(&pb.Tick{KeepSettings: true})).GetClusterEpoch()
