@@ -95,6 +95,16 @@ func (t *transaction) recordMergeUploads(fork *pb.WorkspaceRecord) {
 	t.saveAncestry(fork.Id, record)
 }
 
+// recordRemovedForkUploads is recordMergeUploads for a workspace that can no longer be undeleted, so that a repeat of its purge erases them.
+func (t *transaction) recordRemovedForkUploads(workspaceID []byte, record *pb.AncestryRecord) {
+	for _, parent := range record.Parents {
+		if !parent.HasUploads && !t.isRemote(workspaceID) && !t.isRemote(parent.WorkspaceId) {
+			parent.HasUploads, parent.MinUploadIndex = true, record.CreatedIndex
+			t.saveAncestry(workspaceID, record)
+		}
+	}
+}
+
 // recordStageSource gives a new workspace its ancestry before its first batch is stored. Since version 5.
 func (t *transaction) recordStageSource(workspace *pb.WorkspaceRecord, source *pb.CreationSource) error {
 	if len(source.GetWorkspaceId()) == 0 || !t.isActive(format.StateVersion5) {

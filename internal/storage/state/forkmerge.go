@@ -67,12 +67,14 @@ func (t *transaction) migrateForks() (hasMore bool) {
 		return false
 	}
 	cursorKey, budget := makeKey(tableCursor, []byte{byte(tableSourcePin)}), workBudget(tickBudget)
-	for workspaceID, value := range t.scan(makeKey(tableWorkspace), t.get(cursorKey)) {
+	for workspaceID, value := range t.scan(makeKey(tableAncestry), t.get(cursorKey)) {
 		if !budget.spend(1) {
 			t.set(cursorKey, bytes.Clone(workspaceID))
 			return true
 		}
-		if fork := decodeRecord[pb.WorkspaceRecord](value); (fork.Status == statusLive || fork.Status == statusDeleted) && t.pinForkSource(fork) {
+		if fork := t.getWorkspace(workspaceID); !isLiveOrDeleted(fork) {
+			t.recordRemovedForkUploads(workspaceID, decodeRecord[pb.AncestryRecord](value))
+		} else if t.pinForkSource(fork) {
 			t.recordMergeUploads(fork)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
@@ -345,4 +346,20 @@ func TestEmptyRemainingMeansThatNoCellHasTheContent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRepeatAtVersion5ErasesTheFailedMergeOfAPurgedFork(t *testing.T) {
+	c := &modelCell{Cluster: statetest.NewAtVersion(t, format.StateVersion4), workspaces: map[string]cellWorkspace{}}
+	sourceID := c.Create("source", "a=1")
+	c.Fork("source", 1, "fork")
+	plan := c.purgeLocally("fork", 0)
+	require.Empty(t, plan.Operation.Copies)
+	c.Advance(time.Second)
+	finishErasures(t, c.Cluster)
+	require.Nil(t, c.purgeLocally("fork", 0).Operation)
+
+	c.RaiseFormatVersion()
+	copies := c.purgeLocally("fork", 0).Operation.GetCopies()
+	require.Len(t, copies, 1)
+	require.Equal(t, sourceID, copies[0].WorkspaceId)
 }
