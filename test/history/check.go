@@ -285,13 +285,14 @@ func (c *checker) replaySnapshot(mount *mountState, operation *Operation) {
 	expected := base
 	var replaced map[string]uint64
 	var localTimes tree.Listing
+	var maxHiddenNanos int64
 	if operation.Kind == Rebase {
 		p := mount.buildProposal(operation)
 		if reason := c.findConflict(p, operation.Generation); reason != "" {
 			c.addViolation(operation, "P3: missed conflict in a rebase: after base %d, %q", mount.generation, reason)
 		}
 		content, _ := c.applyProposal(p, operation.Generation)
-		localTimes = c.adoptRebaseTimes(p, content, mount.localTimes)
+		localTimes, maxHiddenNanos = c.adoptRebaseTimes(p, content, mount)
 		saved := base.toListing()
 		maps.Copy(saved, localTimes)
 		base = NewSnapshot(saved)
@@ -300,7 +301,10 @@ func (c *checker) replaySnapshot(mount *mountState, operation *Operation) {
 	if err := CompareSnapshots(expected, operation.Observed); operation.IsObserved && err != nil {
 		c.addViolation(operation, "P2: %v\n\tafter %v", err, c.generations[operation.Generation].operation)
 	}
-	mount = &mountState{generation: operation.Generation, saved: base, bases: map[string]uint64{}, lastGeneration: operation.Generation, localTimes: localTimes}
+	mount = &mountState{
+		generation: operation.Generation, saved: base, bases: map[string]uint64{}, lastGeneration: operation.Generation,
+		localTimes: localTimes, maxHiddenNanos: maxHiddenNanos,
+	}
 	mount.resetDirectories(operation, base.toListing(), replaced)
 	c.mounts[operation.MountPath] = mount
 }

@@ -59,6 +59,8 @@ type mountState struct {
 	lastGeneration uint64
 	// localTimes has the files whose saved time a rebase chose.
 	localTimes tree.Listing
+	// maxHiddenNanos bounds the times that a rebase may have chosen for files whose time is not recorded, or is 0.
+	maxHiddenNanos int64
 	// directoryIDs identifies the saved directories, and baseDirectories those of the base.
 	directoryIDs, baseDirectories DirectoryIDs
 	// replacedGenerations holds the generation in which the mount last replaced each directory.

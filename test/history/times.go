@@ -46,8 +46,8 @@ func (c *checker) checkDroppedTouches(p proposal) {
 }
 
 // adoptRebaseTimes checks that the files which a rebase brought in are newer than all that the mount had written, and
-// copies the times that it chose into expected. It returns those files. localTimes is the result for the previous rebase.
-func (c *checker) adoptRebaseTimes(p proposal, expected, localTimes tree.Listing) tree.Listing {
+// copies the times that it chose into expected. It returns the next localTimes and maxHiddenNanos of mount.
+func (c *checker) adoptRebaseTimes(p proposal, expected tree.Listing, mount *mountState) (_ tree.Listing, maxHiddenNanos int64) {
 	base, before, observed := c.generations[p.mountGeneration].content.toListing(), p.Content.toListing(), p.Observed.toListing()
 	newestNanos, adopted := int64(math.MinInt64), tree.Listing{}
 	for path, entry := range before {
@@ -55,17 +55,20 @@ func (c *checker) adoptRebaseTimes(p proposal, expected, localTimes tree.Listing
 			newestNanos = max(newestNanos, entry.ModifiedNanos)
 		}
 	}
-	if newestNanos == math.MinInt64 || !p.IsObserved {
-		return adopted
+	if newestNanos == math.MinInt64 && mount.maxHiddenNanos == 0 || !p.IsObserved {
+		return adopted, 0
 	}
 	// The journal's time is not recorded, and is about now.
-	maxNanos := newestNanos + int64(time.Second)
+	maxNanos := max(newestNanos, mount.maxHiddenNanos) + int64(time.Second)
 	if before[JournalPath] != base[JournalPath] {
 		maxNanos = max(maxNanos, time.Now().UnixNano())
 	}
 	for path, entry := range expected {
 		_, isOwn := p.delta[path]
-		isIncoming := !entry.HasSameContent(before[path]) || localTimes[path].Exists() && entry != before[path] && !isOwn
+		isIncoming := !entry.HasSameContent(before[path]) || mount.localTimes[path].Exists() && entry != before[path] && !isOwn
+		if hasUnknownTime(path) && (isIncoming || mount.maxHiddenNanos != 0) {
+			maxHiddenNanos = maxNanos
+		}
 		if actual := observed[path]; isIncoming && !entry.Mode.IsDir() && !hasUnknownTime(path) && actual.HasSameContent(entry) {
 			if actual.ModifiedNanos <= newestNanos || actual.ModifiedNanos < entry.ModifiedNanos || actual.ModifiedNanos > max(entry.ModifiedNanos, maxNanos) {
 				c.addViolation(p.Operation, "the rebase brought in %q with time %d; its saved time is %d, and the mount's newest file has %d",
@@ -76,5 +79,5 @@ func (c *checker) adoptRebaseTimes(p proposal, expected, localTimes tree.Listing
 			}
 		}
 	}
-	return adopted
+	return adopted, maxHiddenNanos
 }
