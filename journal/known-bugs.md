@@ -11,6 +11,7 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - A [superseded result](bugs/empty-commit-reported-a-superseded-result.md) stays while a third request is open.
 - `mounts` and `unmount --discard` [describe a lost commit's unreported result](bugs/repeat-reported-a-lost-commit.md) until the next commit or rebase.
 - After a loss and the end of a mount's pin, [a repeat](bugs/repeat-reported-a-lost-commit.md) counts a collected commit and an expired key as lost.
+- A mount whose newest generation [was collected before a loss](bugs/collected-commit-is-reported-as-possibly-lost.md) is `history_lost`.
 - With `--accept-pipe`, `put` [saves the partial output](bugs/group-signal-truncates-a-put.md) of a producer that fails.
 - Python's timeout [does not interrupt one blocked `read`](bugs/python-put-outlasts-its-timeout.md) of an upload's input other than a pipe.
 - An upload whose input ends up to 1 s before its timeout [can be `unavailable`](bugs/python-put-outlasts-its-timeout.md) with healthy storage.

@@ -9,7 +9,7 @@ that they had changed, so that a rebase could conflict on exactly those. Each ki
 
 What survives is a prefix of the history. So one question decides: does storage have the ID of the newest generation that the mount ever showed or committed?
 A mount stores its cluster epoch, and asks once for each new one. The answer no fences it as `history_lost`. A mount of an earlier release has no such ID, and is fenced.
-The executor asks in the background, because a loss ends every pin, and collection would remove the evidence.
+The executor asks in the background, because a loss ends every pin. Collection [keeps the IDs](bugs/collected-commit-is-reported-as-possibly-lost.md) for one that is down.
 
 A readmitted mount without commits or a live rebase pins its base again, and goes on. One with commits needs a rebase: a new pin would count them as another mount's.
 

@@ -96,7 +96,7 @@ func (s *service) checkOutcome(ctx context.Context, m *mountEntry, request *pb.C
 	return nil, nil
 }
 
-// checkHistories checks each mount soon after a loss, before collection removes the evidence, and ends the retention of unmounted ones.
+// checkHistories checks each mount soon after a loss, before collection removes its base, and ends the retention of unmounted ones.
 func (s *service) checkHistories(ctx context.Context) {
 	for {
 		select {

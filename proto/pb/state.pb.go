@@ -266,8 +266,10 @@ type GlobalRecord struct {
 	ClusterEpoch []byte `protobuf:"bytes,30,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
 	// Since version 5. Some forks that predate it do not pin their source yet.
 	IsMigratingForks bool `protobuf:"varint,31,opt,name=is_migrating_forks,json=isMigratingForks,proto3" json:"is_migrating_forks,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Since version 5, or a restore. The clock when fence_index was set.
+	FenceClock    int64 `protobuf:"varint,32,opt,name=fence_clock,json=fenceClock,proto3" json:"fence_clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GlobalRecord) Reset() {
@@ -410,6 +412,13 @@ func (x *GlobalRecord) GetIsMigratingForks() bool {
 		return x.IsMigratingForks
 	}
 	return false
+}
+
+func (x *GlobalRecord) GetFenceClock() int64 {
+	if x != nil {
+		return x.FenceClock
+	}
+	return 0
 }
 
 // The flags of one storage node.
@@ -2637,7 +2646,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\"\x8f\x05\n" +
+	"\vstate.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\"\xb0\x05\n" +
 	"\fGlobalRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -2658,7 +2667,9 @@ const file_state_proto_rawDesc = "" +
 	"\x19executors_confirmed_index\x18\x16 \x01(\x04R\x17executorsConfirmedIndex\x122\n" +
 	"\x15is_migrating_ancestry\x18\x17 \x01(\bR\x13isMigratingAncestry\x12#\n" +
 	"\rcluster_epoch\x18\x1e \x01(\fR\fclusterEpoch\x12,\n" +
-	"\x12is_migrating_forks\x18\x1f \x01(\bR\x10isMigratingForks\"r\n" +
+	"\x12is_migrating_forks\x18\x1f \x01(\bR\x10isMigratingForks\x12\x1f\n" +
+	"\vfence_clock\x18  \x01(\x03R\n" +
+	"fenceClock\"r\n" +
 	"\x0eMemberSettings\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12!\n" +
 	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x12 \n" +

@@ -1118,8 +1118,10 @@ type ReadLogResponse struct {
 	Generations []*GenerationInfo      `protobuf:"bytes,1,rep,name=generations,proto3" json:"generations,omitempty"`
 	// The next page's before_generation, or 0 at the end.
 	NextGeneration uint64 `protobuf:"varint,2,opt,name=next_generation,json=nextGeneration,proto3" json:"next_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Since version 5. The ID of generation before_generation - 1, if that survived a loss and was collected since.
+	CollectedGenerationId []byte `protobuf:"bytes,3,opt,name=collected_generation_id,json=collectedGenerationId,proto3" json:"collected_generation_id,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReadLogResponse) Reset() {
@@ -1164,6 +1166,13 @@ func (x *ReadLogResponse) GetNextGeneration() uint64 {
 		return x.NextGeneration
 	}
 	return 0
+}
+
+func (x *ReadLogResponse) GetCollectedGenerationId() []byte {
+	if x != nil {
+		return x.CollectedGenerationId
+	}
+	return nil
 }
 
 // Reads what turns from_generation into to_generation, in either direction, sorted by path.
@@ -3124,10 +3133,11 @@ const file_storage_proto_rawDesc = "" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12+\n" +
 	"\x11before_generation\x18\x02 \x01(\x04R\x10beforeGeneration\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04path\x18\x04 \x01(\fR\x04path\"w\n" +
+	"\x04path\x18\x04 \x01(\fR\x04path\"\xaf\x01\n" +
 	"\x0fReadLogResponse\x12;\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x19.snapws.v1.GenerationInfoR\vgenerations\x12'\n" +
-	"\x0fnext_generation\x18\x02 \x01(\x04R\x0enextGeneration\"\xc3\x02\n" +
+	"\x0fnext_generation\x18\x02 \x01(\x04R\x0enextGeneration\x126\n" +
+	"\x17collected_generation_id\x18\x03 \x01(\fR\x15collectedGenerationId\"\xc3\x02\n" +
 	"\x13ReadManifestRequest\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12'\n" +

@@ -16,7 +16,7 @@ import (
 // MayHaveCommitted reports whether the mount can hold the only copy of a lost commit.
 func (l *CommitState) MayHaveCommitted() bool { return commitfsm.MayHaveCommitted(l.record, l.state) }
 
-// IsHistoryStored reports whether storage has every generation that the mount has incorporated. A collected one counts as lost.
+// IsHistoryStored reports whether storage has every generation that the mount has incorporated, or has collected it since the loss.
 func (l *CommitState) IsHistoryStored(ctx context.Context) (bool, error) {
 	newest := commitfsm.GetNewestGeneration(l.record, l.state, l.protocol.Outcome())
 	if len(newest.ID) == 0 { // An earlier release stored no epoch either. A loss ends every pin, so a valid one is younger.
@@ -33,12 +33,12 @@ func (l *CommitState) IsHistoryStored(ctx context.Context) (bool, error) {
 	return storedID != nil && newest.IsStoredAs(storedID), err
 }
 
-// readGenerationID returns the ID of generation, or nil if that is not retained.
+// readGenerationID returns the ID of generation, or nil if storage no longer knows it.
 func (l *CommitState) readGenerationID(ctx context.Context, generation uint64) ([]byte, error) {
 	request := &pb.ReadLogRequest{Workspace: l.record.GetWorkspace().GetName(), BeforeGeneration: generation + 1, Limit: 1}
 	response, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.ReadLog, request)
 	if len(response.GetGenerations()) == 0 || response.GetGenerations()[0].GetGeneration() != generation {
-		return nil, err
+		return response.GetCollectedGenerationId(), err
 	}
 	return ComputeGenerationID(response.GetGenerations()[0]), err
 }

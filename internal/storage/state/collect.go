@@ -116,6 +116,7 @@ func (t *transaction) expireGenerations(expiry *pb.ExpireGenerations) (*pb.Resul
 	for _, generation := range expiry.Generations {
 		record := t.getGeneration(workspace, generation)
 		if record != nil && !t.isRoot(workspace, record) && t.getSupersededClock(workspace, record) <= t.getRetentionStart() {
+			t.recordSurvivor(workspace, record)
 			t.delete(makeGenerationKey(workspace, generation))
 			workspace.MetadataBytes -= record.MetadataBytes
 			if previous := t.getGeneration(workspace, generation-1); previous != nil {

@@ -146,6 +146,9 @@ func (t *transaction) purgeWorkspace(workspaceID []byte, budget *workBudget) {
 	for _, table := range workspaceTables {
 		t.deletePrefix(makeKey(table, workspaceID))
 	}
+	if t.hasSurvivors() {
+		t.deletePrefix(makeKey(tableSurvivor, workspaceID))
+	}
 	t.addBasePins(workspace, -1)
 	t.releaseCopiedLayers(workspace)
 	t.recordRemoval(workspace)

@@ -81,6 +81,7 @@ func AdoptRow(key, value []byte, logIndex uint64, place func(*pb.Pack) (*pb.Pack
 	case bytes.Equal(key, makeKey(tableGlobal)):
 		record := decodeRecord[pb.GlobalRecord](value)
 		record.Index, record.FenceIndex, record.ClusterEpoch = logIndex, logIndex, format.NewRestoredEpoch(logIndex)
+		record.FenceClock = record.Clock
 		return encodeRecord(record), nil
 	case bytes.Equal(key, makeKey(tableCell)):
 		record := decodeRecord[pb.CellRecord](value)

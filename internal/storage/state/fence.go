@@ -23,6 +23,9 @@ func (m *Machine) FenceHoldings(batch *pebble.Batch, index, nonce uint64) (err e
 		record.IsUnreconciled = true
 		t.saveCellRecord(record)
 	}
+	if t.isActive(format.StateVersion5) {
+		t.global.FenceClock = t.global.Clock
+	}
 	t.setRecord(makeKey(tableGlobal), t.global)
 	t.flush()
 	return nil
@@ -42,4 +45,25 @@ func (t *transaction) checkNewestGeneration(workspace *pb.WorkspaceRecord, commi
 	}
 	return apierror.New(apierror.HistoryLost, "workspace %q lacks the generation %d with ID %.16x, which the mount has read or committed",
 		workspace.Name, commit.NewestGeneration, commit.NewestGenerationId)
+}
+
+func makeSurvivorKey(workspaceID []byte, generation uint64) []byte {
+	return makeKey(tableSurvivor, workspaceID, encodeNumber(generation))
+}
+
+// hasSurvivors reports whether tableSurvivor is in use.
+func (t *transaction) hasSurvivors() bool {
+	return t.global.FenceIndex > 0 && t.isActive(format.StateVersion5)
+}
+
+// recordSurvivor precedes the collection of a generation. If that predates a loss, an executor that is down may still ask whether it survived.
+func (t *transaction) recordSurvivor(workspace *pb.WorkspaceRecord, record *pb.GenerationRecord) {
+	if !t.hasSurvivors() || record.Clock > t.global.FenceClock {
+		return
+	}
+	generationID := record.Info.GenerationId
+	if len(generationID) == 0 {
+		generationID = format.ComputeTimeBasedID(record.Info)
+	}
+	t.set(makeSurvivorKey(workspace.Id, record.Info.Generation), generationID)
 }

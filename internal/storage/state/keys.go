@@ -61,6 +61,7 @@ const (
 	tablePackReference table = 'p' // pack -> the log index that wrote it
 
 	tableSourcePin      table = 'f' // generation, fork that can be merged into it -> nothing
+	tableSurvivor       table = 'v' // collected generation from before a loss -> its ID
 	tableCheckpoint     table = 'k' // checkpoint -> the generation that it pins
 	tableInheritedMount table = 'h' // mount -> the number of checkpoints and open mounts that inherit its commits or have it as an origin
 	tableChangeSet      table = 's' // change set, generation that committed a part of it -> nothing; getCounterID, generation after a checkpoint -> count

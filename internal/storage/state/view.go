@@ -117,6 +117,9 @@ func (v *View) ReadLog(request *pb.ReadLogRequest) (_ *pb.ReadLogResponse, err e
 	rows := v.openRows(workspace)
 	defer rows.close()
 	response := &pb.ReadLogResponse{}
+	if request.BeforeGeneration > 0 {
+		response.CollectedGenerationId = v.get(makeSurvivorKey(workspace.Id, request.BeforeGeneration-1))
+	}
 	page, remainingSteps := pageBudget{}, maxLogSteps
 	limit := int(min(cmp.Or(request.Limit, maxPageLength), maxPageLength))
 	end := encodeNumber(cmp.Or(request.BeforeGeneration, math.MaxUint64))

@@ -6,11 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestCollectedCommitIsReportedAsPossiblyLost(t *testing.T) {
+func TestCommitThatIsCollectedAfterALossIsNotLost(t *testing.T) {
 	t.Parallel()
 	f := initLostCommitFixture(t, testcluster.Start(t, testcluster.Config{ExecutorCount: 2, StorageFlags: []string{"--retention=1s", "--lease-ttl=10s"}}))
 	directory := f.createMount()
@@ -22,8 +21,6 @@ func TestCollectedCommitIsReportedAsPossiblyLost(t *testing.T) {
 	require.NoError(t, err)
 	f.waitForCollection(f.Executors[1], "2")
 	f.Executors[0].Restart()
-	expectedfailure.Run(t, "collected-commit-is-reported-as-possibly-lost", `lacks a generation that the mount has read or committed`, func() error {
-		_, err := f.executor.Rebase(t.Context(), directory, client.RebaseOptions{})
-		return err
-	})
+	f.rebaseMount(directory, client.RebaseOptions{})
+	require.Equal(t, "2", f.runScript(directory, "cat file"))
 }
