@@ -72,4 +72,12 @@ func TestCorruptionBelowABtrfsCacheFailsTheReadsOfARunningMount(t *testing.T) {
 	overwriteContent(t, imagePath, content)
 	_, err := os.ReadFile(filepath.Join(directory, "file"))
 	require.ErrorIs(t, err, unix.EIO)
+
+	executor.Resume()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "output"), []byte("partial"), 0o644))
+	_, err = executor.Client.Commit(t.Context(), directory, client.CommitOptions{})
+	require.ErrorIs(t, err, client.ErrBaseDamaged)
+	actual, err := os.ReadFile(filepath.Join(cluster.Mount(executor, "ws", client.MountOptions{}).Path, "file"))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(content, actual))
 }

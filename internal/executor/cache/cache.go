@@ -39,6 +39,8 @@ type Config struct {
 	Observer Observer
 	// IsContended reports whether other processes need the cores, which postpones optional work. It is optional.
 	IsContended func() bool
+	// CountReadErrors, if set, returns a number that each failed read of the file system of Directory increases.
+	CountReadErrors func() uint64
 }
 
 // Cache is a bounded set of workspaces, evicted whole in least recently used order.
@@ -109,6 +111,9 @@ func Open(config Config) (*Cache, error) {
 	}
 	if config.Observer == nil {
 		config.Observer = noObserver{}
+	}
+	if config.CountReadErrors == nil {
+		config.CountReadErrors = func() uint64 { return 0 }
 	}
 	if config.IsContended == nil {
 		config.IsContended = func() bool { return false }

@@ -265,6 +265,7 @@ func (p *Pin) ReadCachedChunk(hash chunk.Hash, buffer []byte) ([]byte, error) {
 // are intact. It costs two system calls per unchanged segment.
 func (p *Pin) CheckIntegrity() error {
 	w := p.workspace
+	w.markSuspectAfterReadErrors()
 	w.mutex.RLock()
 	segments, lost := p.listSegments(), p.lost
 	w.mutex.RUnlock()

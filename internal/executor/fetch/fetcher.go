@@ -20,6 +20,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/cache"
 	"github.com/quillfern/snapws/internal/executor/device"
 	"github.com/quillfern/snapws/internal/executor/peer"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -143,6 +144,7 @@ func Open(config Config) (*Fetcher, error) {
 	f.rootIDs, _ = lru.New[id.Workspace, id.Workspace](maxKnownForks) // The size is positive.
 	f.localSources, _ = lru.New[id.Workspace, localSource](maxKnownSources)
 	cacheConfig := cache.Config{Directory: config.Directory, SizeLimit: config.SizeLimit, IsContended: f.scheduler.load.IsContended}
+	cacheConfig.CountReadErrors = snapshot.NewReadErrorCounter(config.Directory)
 	if config.Devices != nil {
 		cacheConfig.Observer = segmentObserver{config.Devices, f}
 	}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -50,6 +51,33 @@ func readErrorCount(root int) (count uint64, isKnown bool) {
 		}
 	}
 	return 0, false
+}
+
+// NewReadErrorCounter returns a function that counts the failed and corrupt reads of the file system of directory, which must exist at its first call.
+// Only Btrfs has such a count. Elsewhere the result is 0.
+func NewReadErrorCounter(directory string) func() uint64 {
+	findSysfsPath := sync.OnceValue(func() string {
+		file, err := os.Open(directory)
+		if err != nil {
+			return ""
+		}
+		defer file.Close()
+		return FindBtrfsSysfsPath(int(file.Fd()))
+	})
+	return func() (count uint64) {
+		if findSysfsPath() == "" {
+			return 0
+		}
+		paths, _ := filepath.Glob(findSysfsPath() + "/devinfo/*/error_stats") // The pattern is valid.
+		for _, path := range paths {
+			const format = "write_errs %d\nread_errs %d\nflush_errs %d\ncorruption_errs %d\n"
+			var writeCount, readCount, flushCount, corruptionCount uint64
+			content, _ := os.ReadFile(path) // An unreadable file counts as 0, which differs from a previous count too.
+			_, _ = fmt.Sscanf(string(content), format, &writeCount, &readCount, &flushCount, &corruptionCount)
+			count += readCount + corruptionCount
+		}
+		return count
+	}
 }
 
 // readCounter parses the start of the file at path with format, which has one %d.
