@@ -33,7 +33,7 @@ func parseReadDependencies(record *pb.LocalMount) (dependencies []device.ID) {
 	return dependencies
 }
 
-// detachMounts runs until ctx ends.
+// detachMounts runs until ctx ends. A complete lazy mount stays with the server, and only stops needing this process.
 func (s *service) detachMounts(ctx context.Context) {
 	type backoff struct{ startTime, nextTime time.Time }
 	var backoffs map[id.Mount]backoff
@@ -45,9 +45,10 @@ func (s *service) detachMounts(ctx context.Context) {
 		}
 		now, previous, due := time.Now(), backoffs, map[*mountEntry]*mountStatus{}
 		backoffs = map[id.Mount]backoff{}
+		var lazyDependencies []device.ID
 		for _, m := range s.mounts.List() {
 			status := m.status.Load()
-			if status == nil || status.snapshot == nil || !awaitsDetachment(status.record) || !status.view.IsComplete() {
+			if status == nil || status.snapshot == nil || len(status.record.GetReadDependencies()) == 0 || !status.view.IsComplete() {
 				continue
 			}
 			b, isRepeat := previous[status.id]
@@ -55,13 +56,18 @@ func (s *service) detachMounts(ctx context.Context) {
 				b.startTime = now
 			}
 			if !now.Before(b.nextTime) {
-				due[m], b.nextTime = status, now.Add(min(now.Sub(b.startTime), maxDetachDelay))
+				if b.nextTime = now.Add(min(now.Sub(b.startTime), maxDetachDelay)); awaitsDetachment(status.record) {
+					due[m] = status
+				} else {
+					lazyDependencies = append(lazyDependencies, parseReadDependencies(status.record)...)
+				}
 			}
 			backoffs[status.id] = b
 		}
 		if err := s.tryDetach(ctx, due); err != nil && ctx.Err() == nil {
 			slog.Warn("complete mounts still depend on the device server", "error", err)
 		}
+		s.devices.FillGeneratedFiles(ctx, lazyDependencies)
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -71,4 +73,21 @@ func TestLoopDevicesSwitchToCompleteSegments(t *testing.T) {
 		require.True(f, f.executor.KillDeviceServer())
 		f.requireExit(f.startReaders(mount), 0)
 	})
+}
+
+func TestCanceledDownloadOfAnEndedMountLeavesItsRoomToTheNext(t *testing.T) {
+	requireStandbySupport(t)
+	t.Parallel()
+	config := newSmallConfig()
+	config.Backend, config.ExecutorFlags = testcluster.Overlay, append(config.ExecutorFlags, "--cache-size=12MB")
+	cluster := testcluster.Start(t, config)
+	f := &fixture{T: t, Cluster: cluster, executor: cluster.Executors[1], source: cluster.NewPath()}
+	require.NoError(t, tree.Generate(f.source, smallSpec))
+	f.Create("next", f.source)
+	downloads := f.executor.BlockAt("fetch.before-download")
+	f.executor.DelayAt("fetch.after-download", 500*time.Millisecond)
+	ended := f.mountNewWorkspace()
+	downloads.WaitForHits(1)
+	f.discardMount(ended)
+	require.False(t, f.Mount(f.executor, "next", client.MountOptions{}).Complete)
 }

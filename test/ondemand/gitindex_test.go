@@ -58,6 +58,18 @@ func TestUnreadGitIndexSurvivesRestart(t *testing.T) {
 	})
 }
 
+func TestCompleteLazyMountReadsItsGitIndexWithoutTheExecutor(t *testing.T) {
+	f := startWithWrappers(t)
+	f.createRepository("git")
+	fills := f.executor.DelayAt("device.after-generated-fill", 0)
+	mount := f.Mount(f.executor, "git", client.MountOptions{Lazy: true})
+	f.downloads.Disable()
+	fills.WaitForHits(1)
+	f.executor.Kill()
+	status, _ := f.RunGitStatus(f, mount.Path)
+	require.Empty(t, status)
+}
+
 // mountWithFailedIndexRead mounts the new workspace "git", and reads its index while the executor is paused.
 func (f *fixture) mountWithFailedIndexRead() client.Mount {
 	f.createRepository("git")

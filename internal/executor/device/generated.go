@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"maps"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -91,6 +95,37 @@ func (g *generatedFile) releaseResources() {
 	g.file, g.generate = nil, nil
 }
 
+// FillGeneratedFiles fills the generated files of segmentIDs, so that their first read does not need this process.
+func (c *Client) FillGeneratedFiles(ctx context.Context, segmentIDs []ID) {
+	s := c.getSession()
+	if s == nil || len(segmentIDs) == 0 {
+		return
+	}
+	isSelected := make(map[family]bool, len(segmentIDs))
+	for _, segmentID := range segmentIDs {
+		isSelected[getFamily(segmentID)] = true
+	}
+	s.mutex.Lock()
+	fileIDs := slices.Collect(maps.Keys(s.generated))
+	s.mutex.Unlock()
+	for _, fileID := range fileIDs {
+		if isSelected[getFamily(fileID)] {
+			s.fillUnreadFile(ctx, fileID)
+		}
+	}
+}
+
+// fillUnreadFile does nothing unless fileID is a generated file. After a failure, its first read tries again.
+func (s *Session) fillUnreadFile(ctx context.Context, fileID ID) {
+	if g := s.findGenerated(fileID); g != nil {
+		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
+		if err := s.fillGenerated(ctx, fileID, g); err != nil {
+			slog.Warn("cannot fill a generated file", "file", fileID, "error", err)
+		}
+	}
+}
+
 // fillGenerated handles a miss. Only the first of concurrent ones computes the content.
 func (s *Session) fillGenerated(ctx context.Context, fileID ID, g *generatedFile) error {
 	select {
@@ -113,6 +148,7 @@ func (s *Session) fillGenerated(ctx context.Context, fileID ID, g *generatedFile
 	}
 	g.releaseResources()
 	s.sendRequest(&pb.DeviceRequest{Operation: &pb.DeviceRequest_Fill{Fill: &pb.DeviceRange{SegmentId: fileID.Bytes(), Length: g.size}}})
+	failpoint.Reach("device.after-generated-fill")
 	return nil
 }
 

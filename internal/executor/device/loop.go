@@ -161,13 +161,7 @@ func (c *Client) SwitchFiles(ctx context.Context, segmentIDs []ID) (isAttached f
 
 // requestSwitch makes the server announce a file again, unless it is an incomplete segment.
 func (s *Session) requestSwitch(ctx context.Context, fileID ID) {
-	if g := s.findGenerated(fileID); g != nil {
-		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-		defer cancel()
-		if err := s.fillGenerated(ctx, fileID, g); err != nil {
-			slog.Warn("cannot fill a generated file", "file", fileID, "error", err)
-		}
-	}
+	s.fillUnreadFile(ctx, fileID)
 	s.retainMutex.Lock()
 	defer s.retainMutex.Unlock()
 	if !s.isRetained(fileID) {

@@ -16,6 +16,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/peer"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/internal/platform/progress"
 )
 
@@ -192,7 +193,6 @@ func waitForDownloads(ctx context.Context, key cache.TreeKey, downloads []*downl
 
 func (d *download) run() {
 	w, f := d.workspace, d.workspace.fetcher
-	defer w.release()
 	if d.isOnDemand {
 		d.mutex.Lock()
 		d.startLocating()
@@ -212,6 +212,7 @@ func (d *download) run() {
 	}
 	d.startTime = time.Now()
 	d.mutex.Unlock()
+	_ = failpoint.Inject(d.ctx, "fetch.before-download") // A test only blocks here.
 	err := d.runSchedule()
 	abandoned := d.ctx.Err() != nil && f.ctx.Err() == nil
 	d.cancel()
@@ -226,6 +227,8 @@ func (d *download) run() {
 		err = errRepeat
 	}
 	shared.Close()
+	failpoint.Reach("fetch.after-download")
+	w.release() // It precedes the removal, so that stopOrphanedCompletions sees each download that retains its workspace.
 	w.mutex.Lock()
 	w.downloads = slices.DeleteFunc(w.downloads, func(other *download) bool { return other == d })
 	w.mutex.Unlock()

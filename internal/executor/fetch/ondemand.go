@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -240,9 +242,21 @@ func (o *operation) startCompletion(view *View) {
 	})
 }
 
-// stopOrphanedCompletions lets the cache evict the workspaces that only a completion uses. It reports whether there was one.
+// stopOrphanedCompletions lets the cache evict the workspaces that only a completion or a canceled download uses. It reports whether there was one.
 func (f *Fetcher) stopOrphanedCompletions() (hasStopped bool) {
-	return f.stopCompletions(func(view *View) bool { return view.isReleased.Load() })
+	f.mutex.Lock()
+	workspaces := slices.Collect(maps.Values(f.workspaces))
+	f.mutex.Unlock()
+	hasStopped = f.stopCompletions(func(view *View) bool { return view.isReleased.Load() })
+	for _, w := range workspaces {
+		for _, d := range w.listDownloads() {
+			if d.ctx.Err() != nil {
+				<-d.done
+				hasStopped = true
+			}
+		}
+	}
+	return hasStopped
 }
 
 func (f *Fetcher) stopCompletions(isSelected func(*View) bool) (hasStopped bool) {
