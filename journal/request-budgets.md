@@ -76,6 +76,32 @@ So pages are charged as they arrive, without waiting. A call that runs out only 
 - **An archive** shows its size only as it arrives, so its charge grows, and [a second budget](bugs/concurrent-imports-wait-for-each-other.md) ends a cycle of waiting uploads. A later `zstd` frame can have a larger window than the first, and the library has no callback.
   So a reader in front of it looks for frame headers. Charging the largest window for each upload would have allowed one at a time under 512 MB.
 
+## The measured heap
+
+The budgets sum to over twice the limit, a call above its budget ran alone whatever its size, and open mounts had none.
+
+| option | verdict |
+| --- | --- |
+| A budget for mounts | Mounts and generations share their trees, and a run changes files without asking. Each estimate would be far too high or too low. Rejected on paper. |
+| Cancel the largest call when the heap is full | It would cancel commits after they were sent. Only the loading of a manifest is cancelled so, because its estimate cannot know the length of the paths. |
+| **Compare the runtime's live heap, plus the estimates of admitted work, with the cgroup's limit** | Chosen. It covers what nobody has charged. |
+
+- **The cgroup's limit, not `GOMEMLIMIT`.** That is a soft limit, so work above it succeeds today, and must not be rejected.
+- **Thresholds rise towards the commit.** With one threshold, the captures that wait for their commits would fill it, and no commit could start.
+- **A capture that lacks memory drops what it has,** and tries again, one at a time. Waiting with half a tree would deadlock, and would hold one of the 32 slots that small commits need.
+- **The estimates are the least that the work takes,** so that nothing is rejected which fitted before. The budgets keep their higher ones, since they only make work wait.
+- **Watches** of one generation share its decoded changes. Charging each watch, as for a listing, would have made each read them from the leader by itself. Only the encoding is reserved for each.
+- The cache retained 256 MB of unused manifests, and 128 MB of frames for peers, under any limit. They now have a quarter and an eighth of it.
+
+**A wrong guess:** that a mount takes twice its manifest, 320 bytes an entry. That is what stays. A cold mount of 400,000 small files peaks at 780, and one of 700,000 still killed the executor.
+
+| executor under 512 MiB; one run each | before | after |
+| --- | --- | --- |
+| import of 1,990,000 entries; mount of them | killed; killed | `limit_exceeded` |
+| export, `put`, watch and restore of them | succeed | succeed |
+| commit of 250,000 new files; 330,000; 450,000 | succeeds; not run; not run | succeeds; succeeds; rejected |
+| 150 mounts that each commit 5,000 files at once | not run | all saved in 42 s, at a resident peak of 486 MB |
+
 ## Path rules and TOML
 
 256 costly globs could take seconds for each long path on an executor or gateway, in code that returns no error.
@@ -93,5 +119,5 @@ That tree is already the check for repeated keys, so it replaces the decoder, an
 
 ## What is not bounded
 
-- The manifests and changed files of mounts, and the changes of one generation in a watch.
+- The memory of the mounts that an executor recovers at its start, and of its device server.
 - The time that costly `track_reads` globs take for one mount.

@@ -20,6 +20,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/memorylimit"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -123,14 +124,18 @@ func (s *service) newCaptureFunc(m *mountEntry, options snapshot.CaptureOptions,
 	})
 }
 
-// limitCapture makes capture wait while maxConcurrentCaptures others are scanning.
+// limitCapture makes capture wait while maxConcurrentCaptures others are scanning, or while it lacks memory.
 func (s *service) limitCapture(capture writeback.CaptureFunc) writeback.CaptureFunc {
-	return func(ctx context.Context) (*snapshot.Capture, error) {
+	attempt := func(ctx context.Context) (*snapshot.Capture, error) {
 		if err := s.captures.Acquire(ctx, 1); err != nil {
 			return nil, apierror.New(apierror.Busy, "the call ended while the executor was capturing its limit of %d directories", maxConcurrentCaptures)
 		}
 		defer s.captures.Release(1)
 		return capture(ctx)
+	}
+	return func(ctx context.Context) (result *snapshot.Capture, _ error) {
+		err := memorylimit.GetHeap().RetryInTurn(ctx, func() (err error) { result, err = attempt(ctx); return err })
+		return result, err
 	}
 }
 

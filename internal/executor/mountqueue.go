@@ -7,7 +7,11 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/workspaceapi"
+	"github.com/quillfern/snapws/internal/platform/memorylimit"
 )
+
+// minMountBytes is the least memory of a mount without its manifest.
+const minMountBytes = 32 << 10
 
 // mountQueue bounds the mounts that are being created, and makes the others wait before they pin a generation.
 //
@@ -34,11 +38,16 @@ func (s *service) getMountQueue(cell *workspaceapi.Service) *mountQueue {
 	return queue.(*mountQueue)
 }
 
-// admit waits until a slot is free. The caller pins its generation, and then calls finishPinning.
+// admit waits until the mount fits in memory and a slot is free. The caller pins its generation, and then calls finishPinning.
 func (q *mountQueue) admit(ctx context.Context) (finishPinning func(), _ error) {
 	if err := ctx.Err(); err != nil {
 		return nil, newEndedError(err)
 	}
+	release, err := memorylimit.GetHeap().Reserve(ctx, memorylimit.NewWork, minMountBytes, "another mount")
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	isQueued := !q.admission.TryAcquire(1)
 	if isQueued && q.admission.Acquire(ctx, 1) != nil {
 		return nil, q.newBusyError()

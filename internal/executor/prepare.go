@@ -2,13 +2,16 @@ package executor
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/mount"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/platform/failpoint"
+	"github.com/quillfern/snapws/internal/platform/memorylimit"
 )
 
 const (
@@ -56,7 +59,7 @@ func (s *service) prepareCommits(ctx context.Context, uploadsEarly bool) {
 		case <-ctx.Done():
 			return
 		}
-		if failpoint.Inject(ctx, "executor.before-prescan") != nil {
+		if failpoint.Inject(ctx, "executor.before-prescan") != nil || memorylimit.GetHeap().Check(memorylimit.Optional, 0, "a prescan") != nil {
 			continue
 		}
 		mounts := s.mounts.List()
@@ -69,7 +72,9 @@ func (s *service) prepareCommits(ctx context.Context, uploadsEarly bool) {
 				interval, err := m.prepareCommit(ctx, uploadsEarly)
 				if err != nil {
 					slog.Debug("cannot prepare a commit", "directory", m.Directory, "error", err)
-					interval = failureInterval
+					if interval = failureInterval; errors.Is(err, memorylimit.ErrExhausted) || apierror.HasCode(err, apierror.LimitExceeded) {
+						interval = maxUnchangedInterval
+					}
 				}
 				p.dueTime = time.Now().Add(max(minInterval, interval))
 			}

@@ -1,6 +1,6 @@
 # Some calls had no budget of memory
 
-- **Status:** fixed for commits, imports, archives and the manifests of calls. Open for what mounts hold, and for watches.
+- **Status:** fixed.
 - **Found by:** a developer (a model), by measuring and reading.
 - **Symptom:** The kernel killed an executor at its cgroup's limit of 512 MB (R25, Z11).
 - **Cause:** A running commit takes about 1.8 kB for each change, a `zstd` upload its window, and a call its manifest, all under no budget.
@@ -12,5 +12,7 @@
 | 12 archives with a window of 128 MiB | killed | 442 MB, 3 s |
 | 32 exports of 150,000 entries, whose readers stall for 10 s | killed | 375 MB, 28 s |
 
-- **Still open:** The 100 mounts of the first row held 380 MB before their commits. A mount's manifest and the hashes of its changed files have no budget, and a run cannot be made to wait for one. Nor have the changes of one generation in a watch.
-- **Tests:** `TestLargeCommitsWaitForMemoryAndSmallOnesDoNot`, `TestManifestsCountUntilTheirCallsEnd`, `TestArchivesWaitForTheirTenantsShare` and `TestWindowOfEachZstdFrameIsChargedBeforeItsContentIsRead`. The open part has none.
+- **The rest:** Mounts, watches, one call above its budget, and the sum of all budgets still had no bound. Under 512 MiB, the import of 1,990,000 entries and the mount of 700,000 each killed the executor.
+  They are now [admitted by the measured heap](../request-budgets.md#the-measured-heap).
+- **Tests:** `TestLargeCommitsWaitForMemoryAndSmallOnesDoNot`, `TestManifestsCountUntilTheirCallsEnd`, `TestArchivesWaitForTheirTenantsShare`, `TestWindowOfEachZstdFrameIsChargedBeforeItsContentIsRead`,
+  `TestWorkBeyondTheMemoryLimitIsRejected`, `TestFullHeapDelaysNewMountsAndNoCommit`, and those of `internal/platform/memorylimit`.

@@ -1,10 +1,14 @@
 package storageclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/platform/memorylimit"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -14,6 +18,12 @@ const (
 	ChangePollPeriod = 5 * time.Second
 	// changePollTimeout bounds an attempt whose reply was lost while the leader stayed.
 	changePollTimeout = 2 * ChangePollPeriod
+	// minBytesPerChange is the memory of a decoded change, beyond its encoding.
+	minBytesPerChange = 96
+	// maxUncheckedChangeBytes keeps an ordinary commit from waiting for memory.
+	maxUncheckedChangeBytes = 32 << 10
+	// ChangesSubject names the result of PollChanges in the errors of a memorylimit.Heap.
+	ChangesSubject = "the list of the next generation's changes"
 )
 
 // PollChanges returns some of the generations after afterGeneration, or none after ChangePollPeriod.
@@ -52,9 +62,19 @@ func (c *Client) GetFenceIndex() uint64 {
 	return c.fenceIndex
 }
 
-// readChanges joins the pages of a generation that exceeds one.
+// estimateChangeBytes returns the memory of response, and of one encoding of it.
+func estimateChangeBytes(response *pb.PollChangesResponse) int64 {
+	byteCount := 2 * proto.Size(response)
+	for _, generation := range response.GetGenerations() {
+		byteCount += len(generation.GetChanges()) * minBytesPerChange
+	}
+	return int64(byteCount)
+}
+
+// readChanges joins the pages of a generation that exceeds one. It fails with memorylimit.ErrExhausted while they do not fit in memory.
 func (c *Client) readChanges(ctx context.Context, request *pb.PollChangesRequest) ([]*pb.GenerationChanges, error) {
 	var earlier []*pb.PathChange
+	var byteCount int64
 	for {
 		response, err := CallLeader(ctx, c, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.PollChangesResponse, error) {
 			ctx, cancel := context.WithTimeout(ctx, changePollTimeout)
@@ -65,6 +85,12 @@ func (c *Client) readChanges(ctx context.Context, request *pb.PollChangesRequest
 			return nil, err
 		}
 		first := response.GetGenerations()[0]
+		if byteCount += estimateChangeBytes(response); byteCount > maxUncheckedChangeBytes {
+			heap := memorylimit.GetHeap()
+			if err := cmp.Or(heap.CheckSize(memorylimit.NewWork, byteCount, ChangesSubject), heap.Check(memorylimit.NewWork, 0, ChangesSubject)); err != nil {
+				return nil, err
+			}
+		}
 		if first.Changes = append(earlier, first.GetChanges()...); !response.GetIsIncomplete() {
 			return response.GetGenerations(), nil
 		}

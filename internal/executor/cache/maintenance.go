@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -11,7 +13,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/platform/descriptorlimit"
+	"github.com/quillfern/snapws/internal/platform/memorylimit"
 	"github.com/quillfern/snapws/internal/platform/metrics"
 )
 
@@ -33,7 +37,7 @@ var (
 
 const (
 	maintenanceInterval = time.Second
-	// Workspaces without references stay loaded within activeMemoryLimit, and within
+	// Workspaces without references stay loaded within activeMemoryLimit or a quarter of the process's limit, and within
 	// idleMemoryLimit once the whole cache has not been used for idleTimeout.
 	activeMemoryLimit = 256 << 20
 	idleMemoryLimit   = 32 << 20
@@ -79,7 +83,7 @@ func (c *Cache) maintain(now time.Time) bool {
 	c.mutex.Lock()
 	idle := len(slots) == 0 || now.Sub(slots[0].usedTime) > idleTimeout
 	c.mutex.Unlock()
-	budget := loadBudget{memoryBytes: activeMemoryLimit, descriptorCount: descriptorlimit.Get() / descriptorDivisor}
+	budget := loadBudget{memoryBytes: memorylimit.GetBudget(4, idleMemoryLimit, activeMemoryLimit), descriptorCount: descriptorlimit.Get() / descriptorDivisor}
 	if idle {
 		budget.memoryBytes = idleMemoryLimit
 	}
@@ -122,6 +126,18 @@ func (c *Cache) maintainSlot(s *slot, now time.Time, budget *loadBudget) error {
 		err = errors.Join(err, w.unload())
 	}
 	return err
+}
+
+// EstimateLoadBytes returns the memory that Acquire would add for a workspace, which is 0 if it is loaded.
+func (c *Cache) EstimateLoadBytes(workspaceID id.Workspace) int64 {
+	if w := c.AcquireIfLoaded(workspaceID); w != nil {
+		w.ReleaseUnused()
+		return 0
+	}
+	getFileSize := func(name string) int64 {
+		return makeStamp(os.Stat(filepath.Join(c.getDirectory(workspaceID), name))).size
+	}
+	return getFileSize("manifests")/typicalEntryBytes*bytesPerEntry + getFileSize("index")/indexBytesPerChunk*bytesPerChunk
 }
 
 func (w *Workspace) estimateMemory() int64 {

@@ -26,6 +26,8 @@ import (
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/bulkwork"
 	"github.com/quillfern/snapws/internal/platform/cpuload"
+	"github.com/quillfern/snapws/internal/platform/keyedsemaphore"
+	"github.com/quillfern/snapws/internal/platform/memorylimit"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -102,6 +104,8 @@ type Fetcher struct {
 	rootIDs      *lru.Cache[id.Workspace, id.Workspace]
 	localSources *lru.Cache[id.Workspace, localSource]
 	inheritors   []*workspace
+	// loadSlots admits one call of each cached workspace to a large load.
+	loadSlots *keyedsemaphore.Semaphore[id.Workspace]
 
 	mutex      sync.Mutex
 	workspaces map[id.Workspace]*workspace
@@ -140,6 +144,7 @@ func Open(config Config) (*Fetcher, error) {
 		return nil, apierror.New(apierror.InvalidArgument, "cache sharing is %q, expected %s, %s or %s", config.Sharing, ShareNone, ShareNamespace, ShareAll)
 	}
 	f := &Fetcher{config: config, workspaces: make(map[id.Workspace]*workspace), recovering: make(map[id.Mount]bool)}
+	f.loadSlots = keyedsemaphore.New[id.Workspace](1)
 	f.scheduler.load = cmp.Or[CoreLoad](config.CoreLoad, (*cpuload.Monitor)(nil))
 	f.rootIDs, _ = lru.New[id.Workspace, id.Workspace](maxKnownForks) // The size is positive.
 	f.localSources, _ = lru.New[id.Workspace, localSource](maxKnownSources)
@@ -267,6 +272,13 @@ func (f *Fetcher) GetCachedGeneration(workspaceID id.Workspace) manifest.Generat
 	request := f.newKnownRequest(workspaceID)
 	if !f.cache.HasWorkspace(request.getCacheID()) {
 		return 0
+	}
+	if byteCount := f.cache.EstimateLoadBytes(request.getCacheID()); byteCount > memorylimit.MaxSmallBytes {
+		release, err := memorylimit.GetHeap().TryReserve(memorylimit.NewWork, byteCount, manifestSubject)
+		if err != nil {
+			return 0 // OpenView waits for the memory.
+		}
+		defer release()
 	}
 	w, err := f.cache.Acquire(request.getCacheID())
 	if err != nil {

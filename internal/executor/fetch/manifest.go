@@ -38,13 +38,18 @@ var (
 )
 
 // ReadTree returns a generation's manifest, checked against request.Digest. It fetches no chunks.
-func (f *Fetcher) ReadTree(ctx context.Context, request Request) (manifest.Tree, error) {
+func (f *Fetcher) ReadTree(ctx context.Context, request Request) (tree manifest.Tree, err error) {
+	load, err := f.beginLoad(ctx, request, minTreeBytesPerEntry)
+	if err != nil {
+		return tree, err
+	}
+	defer func() { err = load.finish(err) }()
 	w, err := f.acquireRoot(request)
 	if err != nil {
-		return manifest.Tree{}, err
+		return tree, err
 	}
 	defer w.release()
-	return (&operation{workspace: w, request: request}).resolveTree(ctx)
+	return (&operation{workspace: w, request: request}).resolveTree(load.ctx)
 }
 
 func (o *operation) getCachedTree() (manifest.Tree, bool) {

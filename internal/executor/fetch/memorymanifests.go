@@ -156,10 +156,14 @@ func (m *MemoryManifests) readWholeTree(ctx context.Context, storage *storagecli
 		return manifest.Tree{}, err
 	}
 	defer m.loadingBytes.Release(byteCount)
+	ctx, finishLoad, err := memorylimit.GetHeap().BeginNewWork(ctx, request.estimateGrowth(manifest.Tree{}, minTreeBytesPerEntry), manifestSubject)
+	if err != nil {
+		return manifest.Tree{}, err
+	}
 	tree, _, err := storage.ReadTree(ctx, storageclient.TreeRequest{
 		WorkspaceID: request.WorkspaceID, Generation: request.Generation, MinIndex: request.MinIndex, EntryCount: request.EntryCount, DigestKey: request.DigestKey,
 	})
-	if err != nil {
+	if err = finishLoad(err); err != nil {
 		return manifest.Tree{}, err
 	}
 	return tree, request.checkTree(tree)

@@ -13,6 +13,7 @@ import (
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/memorylimit"
 	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -79,9 +80,17 @@ func (f *Fetcher) OpenView(ctx context.Context, request Request) (*View, error) 
 }
 
 func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool) (*View, error) {
-	w, err := f.acquireRoot(request)
+	charged := request
+	if isRecovery { // A mount that exists must not lose its changes to a limit.
+		charged.EntryCount, charged.TotalBytes = 0, 0
+	}
+	load, err := f.beginLoad(ctx, charged, minViewBytesPerEntry)
 	if err != nil {
 		return nil, err
+	}
+	w, err := f.acquireRoot(request)
+	if err != nil {
+		return nil, load.finish(err)
 	}
 	if w.raiseMinIndex(request.MinIndex); w.GetCompleteGeneration() == 0 && request.OnDemand {
 		defer f.scheduler.beginForeground()()
@@ -92,8 +101,9 @@ func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool
 	usage := viewUsage{start: w.usage.readSince(Usage{})}
 	defer progress.From(ctx).Enter(progress.PhaseMount)
 	w.CheckSegments()
-	tree, err := o.resolveTree(ctx)
-	if err == nil && !isRecovery { // A mount that exists must not lose its changes to a limit.
+	tree, err := o.resolveTree(load.ctx)
+	defer memorylimit.GetHeap().Announce(load.byteCount)()
+	if err = load.finish(err); err == nil && !isRecovery {
 		err = o.storeTree(tree)
 	}
 	if err != nil {

@@ -28,6 +28,7 @@ import (
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/platform/bulkwork"
+	"github.com/quillfern/snapws/internal/platform/memorylimit"
 	"github.com/quillfern/snapws/internal/platform/metrics"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -102,7 +103,8 @@ type Network struct {
 
 // NewNetwork returns a Network. Run keeps the trackers informed.
 func NewNetwork(config Config) *Network {
-	frames, _ := lru.New[chunk.Hash, []byte](frameCacheLength) // It fails only for a length below 1.
+	frameCount := memorylimit.GetBudget(8, chunk.MaxSize, frameCacheLength*chunk.MaxSize) / chunk.MaxSize
+	frames, _ := lru.New[chunk.Hash, []byte](int(frameCount)) // It fails only for a length below 1.
 	peers, _ := lru.New[string, pbconnect.PeerServiceClient](peerCacheLength)
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.StallTimeout = cmp.Or(config.StallTimeout, config.Timeout)

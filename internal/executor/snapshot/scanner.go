@@ -17,6 +17,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/snapshot/usage"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/memorylimit"
 	"github.com/quillfern/snapws/internal/platform/metrics"
 	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/internal/platform/retry"
@@ -145,7 +146,7 @@ func RetryWhileBusy(ctx context.Context, operation func() error) error {
 		if deadline.IsZero() {
 			deadline = time.Now().Add(busyTimeout)
 		}
-		if !apierror.HasCode(err, apierror.Busy) || time.Until(deadline) < busyTimeout/3 {
+		if !apierror.HasCode(err, apierror.Busy) || errors.Is(err, memorylimit.ErrExhausted) || time.Until(deadline) < busyTimeout/3 {
 			err = retry.MarkPermanent(err)
 		}
 		return err
@@ -236,7 +237,7 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 	}, nil
 }
 
-// walk makes one pass and updates the stat cache, also from a pass that failed. isHashed says that hashBudget sufficed.
+// walk makes one pass and updates the stat cache, also from a pass that failed within the limits. isHashed says that hashBudget sufficed.
 func (s *Scanner) walk(w *workers, options CaptureOptions, previous *node, hashBudget int64) (root *node, isHashed bool, err error) {
 	pass := walker{Scanner: s, workers: w, options: options}
 	pass.hashBudget.Store(hashBudget)
@@ -249,6 +250,9 @@ func (s *Scanner) walk(w *workers, options CaptureOptions, previous *node, hashB
 	root = &node{}
 	if err = pass.walkNode(s.Root, ".", "", root, previous); err == nil {
 		s.nodeCount = pass.nodeCount.Load()
+	}
+	if errors.Is(err, memorylimit.ErrExhausted) || apierror.HasCode(err, apierror.LimitExceeded) {
+		return root, false, err // The stat cache would retain much of the memory.
 	}
 	isStale := err == nil && int64(len(s.cache)) > 2*s.nodeCount
 	if isStale {

@@ -97,6 +97,8 @@ type walker struct {
 	options   CaptureOptions
 	nodeCount atomic.Int64
 	byteCount atomic.Int64
+	// allocatedCount is nodeCount without the nodes that the pass shares with the previous one.
+	allocatedCount atomic.Int64
 	// hashBudget counts down the bytes that the pass may hash. Once it is negative, files get zero hashes.
 	hashBudget atomic.Int64
 	// skipsIgnored leaves the nodes outside options.Selection empty.
@@ -242,6 +244,9 @@ func (w *walker) readDirectory(directory int, path string, n, previous *node) er
 	// An unchanged ctime means unchanged names and attributes.
 	isUnchanged := previous != nil && previous.version == n.version
 	if isUnchanged {
+		if err := w.admitNodes(len(previous.children)); err != nil {
+			return err
+		}
 		n.children, n.redirect, n.isOpaque = make([]node, len(previous.children)), previous.redirect, previous.isOpaque
 		n.attributes, n.inodeID = previous.attributes, previous.inodeID
 		for index := range n.children {
@@ -279,6 +284,9 @@ func (w *walker) listDirectory(directory int, n *node) error {
 	w.readInodeID(directory, n)
 	names, err := readNames(directory)
 	if err != nil {
+		return err
+	}
+	if err := w.admitNodes(len(names)); err != nil {
 		return err
 	}
 	n.children = make([]node, len(names))

@@ -8,6 +8,9 @@ import (
 	"github.com/quillfern/snapws/internal/platform/memorylimit"
 )
 
+// archiveStepBytes is how far a charge grows beyond the archive.
+const archiveStepBytes = 1 << 20
+
 // archiveMemory bounds the entries and the zstd windows of the archives that are being imported.
 //
 // Only an archive shows its size, so a charge grows, and uploads that each hold a part of budget could wait for each other.
@@ -28,11 +31,26 @@ type archiveCharge struct {
 	memory    *archiveMemory
 	byteCount int64
 	releases  []func()
+	// checkedBytes is the size up to which the archive is known to fit in the process's memory.
+	checkedBytes int64
 }
 
-// growTo raises the charge to at least byteCount, or to all that the caller may have.
+// growTo charges byteCount, and fails unless that also fits in the process's memory.
 func (c *archiveCharge) growTo(ctx context.Context, byteCount int64) error {
-	const stepBytes = 1 << 20
+	if err := c.growCharge(ctx, byteCount); err != nil || byteCount <= max(c.checkedBytes, archiveStepBytes) {
+		return err
+	}
+	const subject = "the archive's list of entries"
+	heap, addedBytes := memorylimit.GetHeap(), byteCount-c.checkedBytes
+	c.checkedBytes = byteCount + archiveStepBytes
+	if err := heap.CheckSize(memorylimit.NewWork, byteCount, subject); err != nil {
+		return err
+	}
+	return heap.Check(memorylimit.NewWork, addedBytes, subject)
+}
+
+// growCharge raises the charge to at least byteCount, or to all that the caller may have.
+func (c *archiveCharge) growCharge(ctx context.Context, byteCount int64) error {
 	maxBytes := c.memory.capacity
 	if getTenant(ctx) != "" {
 		maxBytes = c.memory.shareBytes
@@ -40,7 +58,7 @@ func (c *archiveCharge) growTo(ctx context.Context, byteCount int64) error {
 	if byteCount <= max(c.byteCount, freeListBytes) || c.byteCount == maxBytes {
 		return nil
 	}
-	byteCount = min(byteCount+stepBytes, maxBytes)
+	byteCount = min(byteCount+archiveStepBytes, maxBytes)
 	if release, isAcquired := c.memory.budget.TryAcquire(getTenant(ctx), byteCount-c.byteCount); isAcquired {
 		c.byteCount, c.releases = byteCount, append(c.releases, release)
 		return nil

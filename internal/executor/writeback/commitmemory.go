@@ -2,11 +2,13 @@ package writeback
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"sync"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/internal/platform/keyedsemaphore"
@@ -16,6 +18,8 @@ import (
 const (
 	// commitBytesPerChange is the memory that a running commit or import takes, beside its capture and the buffers of its upload.
 	commitBytesPerChange = 2 << 10
+	// minBytesPerChange is the least of that, and decides whether a commit is rejected.
+	minBytesPerChange = 400
 	// A commit of up to maxUnchargedChanges never waits.
 	maxUnchargedChanges = 64
 	// maxChargedWait bounds how long a commit holds a budget while it waits behind a reservation, which a rerun has for minutes.
@@ -34,11 +38,20 @@ func waitForCommitMemory(ctx context.Context, workspace string, changeCount int)
 	if changeCount <= maxUnchargedChanges {
 		return func() {}, nil
 	}
-	release, err := getCommitMemory().Acquire(ctx, manifest.GetNamespace(workspace), int64(changeCount)*commitBytesPerChange)
+	releaseBudget, err := getCommitMemory().Acquire(ctx, manifest.GetNamespace(workspace), int64(changeCount)*commitBytesPerChange)
 	if err != nil {
 		return nil, apierror.New(apierror.Busy, "the call ended while other commits held the memory that its %d changes need", changeCount)
 	}
-	return release, nil
+	releaseHeap, err := memorylimit.GetHeap().Reserve(ctx, memorylimit.Committing, int64(changeCount)*minBytesPerChange, describeChanges(changeCount))
+	if err != nil {
+		releaseBudget()
+		return nil, err
+	}
+	return func() { releaseHeap(); releaseBudget() }, nil
+}
+
+func describeChanges(changeCount int) string {
+	return fmt.Sprintf("the commit of %d changes", changeCount)
 }
 
 // chargeMemory sets c.charge until the caller calls release. A commit under a reservation does not wait, because other writers wait for it.
@@ -46,6 +59,10 @@ func (c *commit) chargeMemory(ctx context.Context) (release func(), err error) {
 	charge := &commitCharge{workspace: c.record.GetWorkspace().GetName(), changeCount: len(c.changes)}
 	if charge.changeCount <= maxUnchargedChanges {
 		return func() {}, nil
+	}
+	minBytes, subject := int64(charge.changeCount)*(snapshot.MinBytesPerNode+minBytesPerChange), describeChanges(charge.changeCount)+", which --path can divide,"
+	if err := memorylimit.GetHeap().CheckSize(memorylimit.Committing, minBytes, subject); err != nil {
+		return nil, err
 	} else if len(c.request.GetReservationId())+len(c.record.GetReservationId()) > 0 {
 		charge.overdraw()
 	} else if charge.release, err = waitForCommitMemory(ctx, charge.workspace, charge.changeCount); err != nil {

@@ -29,7 +29,11 @@ func GetBudget(divisor, minBytes, maxBytes int64) int64 {
 
 // GetCacheBudget is GetBudget for memory that stays in use, so it also divides the machine's memory.
 func GetCacheBudget(divisor, minBytes, maxBytes int64) int64 {
+	return GetBudget(divisor, minBytes, min(max(getMachineBytes()/divisor, minBytes), maxBytes))
+}
+
+func getMachineBytes() int64 {
 	var machine unix.Sysinfo_t
 	_ = unix.Sysinfo(&machine) // It fails only for an invalid address.
-	return GetBudget(divisor, minBytes, min(max(int64(machine.Totalram)*int64(machine.Unit)/divisor, minBytes), maxBytes))
+	return int64(machine.Totalram) * int64(machine.Unit)
 }
