@@ -12,6 +12,7 @@
 - **What that missed:** `declare-lost` runs on a storage node, so the CA has no record of it. And cell 0 never imported the list of another cell that was restored, so it could assign one of its namespaces after the bootstrap.
 - **Repair:** Cell 0 imports the list of every cell that has had a loss, and compares it with the map. The cell that was restored last yields a duplicate (`YieldNamespace`, format version 5):
   it renames the workspaces to `displaced-ID/NAME`, 256 in an entry, and then gives up the namespace. Their earlier mounts get `history_lost`.
+  A tester (a model) showed that a purge of the former name then missed them, so their ancestry records keep that name.
 
 | option | verdict |
 | --- | --- |

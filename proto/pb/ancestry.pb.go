@@ -37,6 +37,8 @@ type AncestryRecord struct {
 	IsUnrecorded bool `protobuf:"varint,6,opt,name=is_unrecorded,json=isUnrecorded,proto3" json:"is_unrecorded,omitempty"`
 	// The log index of the last declaration of its origin.
 	DeclaredIndex uint64 `protobuf:"varint,7,opt,name=declared_index,json=declaredIndex,proto3" json:"declared_index,omitempty"`
+	// Since version 5. Its name before a YieldNamespace. A purge of that name lists it.
+	DisplacedName string `protobuf:"bytes,8,opt,name=displaced_name,json=displacedName,proto3" json:"displaced_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (x *AncestryRecord) GetDeclaredIndex() uint64 {
 		return x.DeclaredIndex
 	}
 	return 0
+}
+
+func (x *AncestryRecord) GetDisplacedName() string {
+	if x != nil {
+		return x.DisplacedName
+	}
+	return ""
 }
 
 // A generation whose content a workspace started from.
@@ -665,7 +674,7 @@ var File_ancestry_proto protoreflect.FileDescriptor
 
 const file_ancestry_proto_rawDesc = "" +
 	"\n" +
-	"\x0eancestry.proto\x12\tsnapws.v1\"\x8d\x02\n" +
+	"\x0eancestry.proto\x12\tsnapws.v1\"\xb4\x02\n" +
 	"\x0eAncestryRecord\x12+\n" +
 	"\aparents\x18\x01 \x03(\v2\x11.snapws.v1.ParentR\aparents\x12#\n" +
 	"\rcreated_index\x18\x02 \x01(\x04R\fcreatedIndex\x120\n" +
@@ -673,7 +682,8 @@ const file_ancestry_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x17\n" +
 	"\aroot_id\x18\x05 \x01(\fR\x06rootId\x12#\n" +
 	"\ris_unrecorded\x18\x06 \x01(\bR\fisUnrecorded\x12%\n" +
-	"\x0edeclared_index\x18\a \x01(\x04R\rdeclaredIndex\"\xbb\x01\n" +
+	"\x0edeclared_index\x18\a \x01(\x04R\rdeclaredIndex\x12%\n" +
+	"\x0edisplaced_name\x18\b \x01(\tR\rdisplacedName\"\xbb\x01\n" +
 	"\x06Parent\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x1e\n" +
 	"\n" +

@@ -260,5 +260,8 @@ func TestRestoredCellYieldsANamespaceThatTheMapHasElsewhere(t *testing.T) {
 	for index, content := range []string{"current", "abandoned", "abandoned"} {
 		f.requireFile(f.api, names[index], content)
 	}
+	purged, err := f.api.DeleteAndPurge(t.Context(), "acme/a")
+	require.NoError(t, err)
+	require.Contains(t, purged.Remaining, client.ContentHolder{Kind: "fork", Name: names[1]})
 	f.runJSON(0, nil, "verify")
 }

@@ -59,6 +59,11 @@ func (t *transaction) displaceWorkspace(names table, workspace *pb.WorkspaceReco
 	if len(name) > manifest.MaxNameBytes || t.get(makeKey(names, []byte(name))) != nil {
 		name = fmt.Sprintf("displaced-%x/%x", hash[:6], workspace.Id)
 	}
+	t.migrateWorkspace(workspace)
+	if ancestry := t.getAncestry(workspace.Id); ancestry != nil {
+		ancestry.DisplacedName = workspace.Name
+		t.saveAncestry(workspace.Id, ancestry)
+	}
 	workspace.Name, workspace.DisplacedIndex = name, t.global.Index
 	t.set(makeKey(names, []byte(name)), bytes.Clone(workspace.Id))
 	t.recordNamespace(name)

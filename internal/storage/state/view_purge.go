@@ -101,6 +101,12 @@ func newPurgeScope(graph ancestryGraph, subject purgeSubject, record *pb.PurgeRe
 		})
 	})...)
 	delete(scope.holders, scope.purged)
+	// A displaced workspace has another history of the same name, so any of its generations may have the content.
+	for node := range findDescendants(graph.selectNodes(func(node *relative) bool { return isDisplaced(node, subject) })...) {
+		if !scope.descendants[node] {
+			scope.holders[node], scope.descendants[node] = true, true
+		}
+	}
 	ancestors, unknownBeforeIndexes := graph.findAncestors(scope.purged), map[int]uint64{} // By cell.
 	for ancestor := range ancestors {
 		// Only the subject's cell keeps the records of all its ancestors.
@@ -127,6 +133,10 @@ func newPurgeScope(graph ancestryGraph, subject purgeSubject, record *pb.PurgeRe
 	})...)
 	maps.DeleteFunc(scope.unknownOrigins, func(node *relative, _ bool) bool { return scope.descendants[node] })
 	return scope
+}
+
+func isDisplaced(node *relative, subject purgeSubject) bool {
+	return subject.before > 1 && node.DisplacedName != "" && node.DisplacedName == subject.name
 }
 
 // computeDigest changes when a possible holder is removed, because only then can nodes erase its copy.
