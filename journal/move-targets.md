@@ -71,6 +71,7 @@ The new build has other changes too.
 | a job on a branch, with 30,000 tracked files and 5,000 outputs | 196 (136-391) | 279 (255-322) |
 
 The excluded rows are a real cost: such a commit lists the excluded directories, and hashes the files of the deleted one's size.
+Listing their subdirectories with up to eight goroutines took a deletion beside 20,000 excluded files from 84, 82 and 81 ms to 43, 40 and 46 ms, on an idle machine of 32 cores. The processor time is the same.
 In a profile, the decision of what is optional took 13 to 22 ms of processor time for 10,000 outputs, and the search for moves 40 to 50 ms for a move of 10,000 files.
 
 ## Tests

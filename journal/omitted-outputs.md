@@ -33,4 +33,8 @@ The command line on one shared machine under heavy load, alternating, three runs
 | a later commit of one file beside them, median of 5 | 0.13, 0.07, 0.10 | 0.35, 0.30, 0.25 |
 | `status` beside them | 0.06, 0.04, 0.04 | 0.14, 0.13, 0.13 |
 
+On an idle machine of 32 cores, the later commit took 103, 91 and 85 ms. Joining each path once, and comparing only names that can be sidecars, made that 81, 81 and 85 ms (medians of 41, alternating).
+The rest is about a dozen passes over the omitted paths, none above a quarter of the time. Skipping a subtree that is unchanged since its omission was not built:
+ignore files, Git's index, flags and moves all decide whether it is still optional, and a job changes the index before most commits.
+
 An omitted file that is open for writing now makes each commit `busy`, as it does the first. `--allow-open-files` copies omitted files again.
