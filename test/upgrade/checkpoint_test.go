@@ -83,3 +83,25 @@ func TestOnlyOneCopyOfACheckpointCommitsAtFormatVersion3(t *testing.T) {
 	testcluster.WaitUntil(t, "version 4 fences the loser", func() bool { return client.GetCode(commitLoser()) == client.ErrSuperseded })
 	testcluster.WaitUntil(t, "the winner commits under its request ID", func() bool { return commitWinner() == nil })
 }
+
+func TestCopyThatTheReleaseRenamedSupersedesTheOriginal(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{Binary: testcluster.BuildCommit(t, releaseCommit), StorageCount: 1, ExecutorCount: 2})
+	ctx, upgraded, released := t.Context(), cluster.Executors[0], cluster.Executors[1]
+	cluster.Upgrade(upgraded)
+	cluster.Create("ws", "")
+	original := cluster.Mount(upgraded, "ws", client.MountOptions{}).Path
+	require.NoError(t, os.WriteFile(filepath.Join(original, "draft"), []byte("pay 100"), 0o644))
+	checkpoint, err := upgraded.Client.Checkpoint(ctx, original, client.CheckpointOptions{})
+	require.NoError(t, err)
+	resumed := cluster.Mount(released, "ws", client.MountOptions{Checkpoint: checkpoint.ID}).Path
+	require.NoError(t, os.Rename(filepath.Join(resumed, "draft"), filepath.Join(resumed, "payment")))
+	_, err = released.Client.Commit(ctx, resumed, client.CommitOptions{})
+	require.NoError(t, err)
+	cluster.Upgrade(cluster.Storage[0])
+	testcluster.WaitUntil(t, "the original gets its verdict", func() bool {
+		_, err = upgraded.Client.Commit(ctx, original, client.CommitOptions{})
+		return err == nil || client.GetCode(err) == client.ErrSuperseded
+	})
+	require.ErrorIs(t, err, client.ErrSuperseded)
+}

@@ -169,7 +169,8 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 		return nil, err
 	}
 	state := proto.CloneOf(l.state)
-	state.CopyGroups = resumedGroups
+	// An executor of 53cc2b5 names a path's change set only if it saves that path, and the forgotten ones in every commit.
+	state.CopyGroups, state.ForgottenChangeSetIds = resumedGroups, resumedGroups.GetIds()
 	for c := range changes.All() {
 		if hasUncommittedContent && c.HasFileOrLink() {
 			l.getSavedMessage(savedPaths, c.After.Path).ChangeSetId = resumedGroups.GetIds()[0]
