@@ -21,5 +21,3 @@ The first version had the last row only for `--save`. A tester made the output a
 
 `TestForkMergesEqualAMountOrAreRejected` sends one history through a fork and through a mount.
 `TestRandomForkHistoriesGiveTheAncestorOfAMount` compares the ancestors for 2,000 seeded histories without a cluster. Two planted mistakes failed it.
-
-**Left.** The rest of a partly merged proposal is `superseded`. That needs a mark for each path of a checkpoint, in storage.

@@ -1,9 +1,13 @@
-# The rest of a partly merged proposal is `superseded`
+# The rest of a partly merged proposal was `superseded`
 
-- **Status:** open.
+- **Status:** fixed.
 - **Found by:** a tester, which is a model.
 - **Trigger:** `merge --checkpoint ID --path a`, and then a merge of another path of that proposal.
 - **Symptom:** The second merge exits 1, so a reviewer cannot accept files one by one (W9, CP5). Nothing is lost.
 - **Cause:** Each merge is a new copy of the checkpoint, and the copy that may go on ends with its call.
-- **Left to try:** A record in storage of the paths that a checkpoint's merges have saved, as a fork has. It has not been tried.
-- **Test:** `TestRestOfAPartlyMergedProposalIsSuperseded` in `test/knownbugs`, as an expected failure.
+- **Fix:** A merge with `--path` also names a change set that derives from the checkpoint's ID. The next one asks storage which of the checkpoint's changes that set has saved. If it selects none of those files, the last such generation is its epoch.
+  Storage accepted that generation only because no other copy had come first, and still refuses the new merge if one has come since. A merge with `--accept-superseded` names no such set, because it proves nothing.
+- **Rejected:** A record in storage for each path, which needs a new format. Accepting every partial merge as `--accept-superseded` does would save the work of a copy that renamed it twice.
+- **Not covered:** A merge without `--path` after a partial one, and the loser of two concurrent partial merges, are `superseded`. A repeat of the latter succeeds.
+- **Cost:** A partial merge makes one read for each 1,024 changes of the checkpoint, and two at least.
+- **Test:** `TestPartialMergesOfAProposalAreOneCopy` in `test/writeback`.

@@ -4,7 +4,6 @@ package knownbugs
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -90,28 +89,6 @@ func TestTooManyReplacedDirectoriesInTheRootRefuseACommit(t *testing.T) {
 	})
 	require.True(t, f.tryCommit(directory, client.CommitOptions{Paths: []string{"1"}}))
 	f.commitMount(directory)
-}
-
-func TestRestOfAPartlyMergedProposalIsSuperseded(t *testing.T) {
-	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
-	f.Create("ws", "")
-	directory := f.mountWorkspace("ws")
-	f.writeFile(directory, "first", "1")
-	f.writeFile(directory, "second", "2")
-	proposal, err := f.client.Checkpoint(t.Context(), directory, client.CheckpointOptions{Propose: true})
-	require.NoError(t, err)
-	mergeProposal := func(options client.CommitOptions) error {
-		_, err := f.client.Merge(t.Context(), "ws", client.MergeOptions{Checkpoint: proposal.ID, Commit: options})
-		return err
-	}
-	require.NoError(t, mergeProposal(client.CommitOptions{Paths: []string{"first"}}))
-	expectedfailure.Run(t, "rest-of-a-partly-merged-proposal-is-superseded", `^superseded: `, func() error {
-		if err := mergeProposal(client.CommitOptions{Paths: []string{"second"}}); err != nil {
-			return fmt.Errorf("%w: %w", client.GetCode(err), err)
-		}
-		return nil
-	})
-	require.NoError(t, mergeProposal(client.CommitOptions{Paths: []string{"second"}, AcceptSuperseded: true}))
 }
 
 func TestTouchedFileWithTheContentOfADeletedOneConflicts(t *testing.T) {

@@ -57,6 +57,8 @@ func (l *CommitState) recoverCopyGroups(ctx context.Context) error {
 func (l *CommitState) getCopyEpoch() uint64 {
 	if len(l.GetCopyGroups().GetIds()) == 0 {
 		return 0
+	} else if l.proposal != nil && l.proposal.mergedGeneration != 0 {
+		return l.proposal.mergedGeneration
 	}
 	return commitfsm.GetCopyEpoch(l.GetCopyGroups(), uint64(l.GetShownGeneration()), l.state.GetLastGeneration())
 }

@@ -34,6 +34,8 @@ type Proposal struct {
 	// openRequest is the commit of the checkpoint's mount that was not applied, or nil. hasInheritedKey says that the merge has its key.
 	openRequest     *pb.CommitRequest
 	hasInheritedKey bool
+	// mergedGeneration is that of the last merge of other paths of the checkpoint, or 0.
+	mergedGeneration uint64
 	// forkMerge is nil for a checkpoint.
 	forkMerge *pb.ForkMerge
 	// hasUnknownAncestor has the outputs of a fork that its merges may have saved or omitted. They conflict unless they yield.

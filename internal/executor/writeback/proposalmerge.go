@@ -103,6 +103,9 @@ func (p *Proposal) commitOnce(ctx context.Context, request *pb.CommitRequest) (*
 		}
 	}
 	capture, err := p.captureSelection(ctx, request)
+	if err == nil && !request.GetAcceptSuperseded() { // Another copy may precede that merge.
+		err = p.continuePartialMerges(ctx, capture)
+	}
 	if err != nil {
 		return nil, err
 	}
