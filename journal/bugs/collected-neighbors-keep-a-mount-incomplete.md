@@ -3,6 +3,7 @@
 - **Status:** open. Nothing is lost.
 - **Found by:** a tester, which is a model. It had been a lead for 6d97976.
 - **Trigger:** A default mount shares an incomplete segment with an earlier generation, as after a rebase during its download. Storage collects that generation before the download has ended, which takes a download that outlasts the retention.
+  `delete --purge` of a fork whose download the mount shares has the same effect.
 - **Symptom:** The mount has `missing_bytes` 0 and stays `complete: false`. It needs its device server until the unmount, and the cache has its content twice: 311 MB for a workspace of 100 MB.
 - **Cause:** The segment can never be filled, so `completeView` retires it and copies its chunks. The mount keeps reading the retired one, whose loop device therefore never switches.
 - **Test:** `TestCollectedNeighborsKeepAMountIncomplete` in `test/ondemand`, an expected failure.

@@ -18,6 +18,8 @@ import (
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == readerCommand {
 		os.Exit(runReader(os.Args[2], os.Args[3], os.Args[4]))
+	} else if len(os.Args) > 1 && os.Args[1] == populateCommand {
+		os.Exit(populateFirstPage(os.Args[2]))
 	}
 	testcluster.RunInMountNamespace(m)
 }

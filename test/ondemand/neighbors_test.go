@@ -16,11 +16,11 @@ import (
 )
 
 // startWithWrappers returns a fixture whose default mounts read ahead across files, and stay incomplete.
-func startWithWrappers(t *testing.T) *fixture {
+func startWithWrappers(t *testing.T, executorFlags ...string) *fixture {
 	requireStandbySupport(t)
 	t.Parallel()
 	config := newSmallConfig("--retention=1ms")
-	config.Backend = testcluster.Overlay
+	config.Backend, config.ExecutorFlags = testcluster.Overlay, append(config.ExecutorFlags, executorFlags...)
 	cluster := testcluster.Init(t, config)
 	f := &fixture{T: t, Cluster: cluster, executor: cluster.Executors[1], spec: smallSpec, source: cluster.NewPath()}
 	f.downloads = f.executor.BlockAt("fetch.before-completion")

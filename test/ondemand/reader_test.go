@@ -25,7 +25,7 @@ import (
 
 // A reader is a child process, because a goroutine that waits in a page fault would stop this one's garbage collector.
 const (
-	readerCommand = "compare-files"
+	readerCommand, populateCommand = "compare-files", "populate-page"
 
 	exitReadFailed = 3
 	exitWrongBytes = 4
@@ -58,6 +58,18 @@ func runReader(mode, source, mountPath string) (exitCode int) {
 		return 1
 	}
 	return exitCode
+}
+
+func populateFirstPage(path string) (exitCode int) {
+	descriptor, err := unix.Open(path, unix.O_RDONLY, 0)
+	if err == nil {
+		_, err = unix.Mmap(descriptor, 0, os.Getpagesize(), unix.PROT_READ, unix.MAP_SHARED|unix.MAP_POPULATE)
+	}
+	if err != nil {
+		fmt.Println(err)
+		return 1
+	}
+	return 0
 }
 
 func readFile(mode, path string, size int) (data []byte, err error) {
