@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
@@ -30,6 +31,8 @@ type Pin struct {
 	tree        manifest.Tree
 	workspace   *Workspace
 	releaseOnce sync.Once
+	// readErrorCount is the result of Config.CountReadErrors up to which no error concerns the pin's mount.
+	readErrorCount atomic.Uint64
 
 	// The rest is guarded by the workspace's mutex.
 	index    *index
@@ -46,6 +49,8 @@ type Pin struct {
 // Pin pins a manifest that the caller has checked. holder is zero for a pin that ends with the process.
 // A manifest that is not cached, and that PutTree has no room for, stays only in memory.
 func (w *Workspace) Pin(holder id.Mount, key TreeKey, tree manifest.Tree) *Pin {
+	p := &Pin{holder: holder, workspaceID: w.ID(), key: key, tree: tree, workspace: w}
+	p.readErrorCount.Store(w.cache.config.CountReadErrors())
 	w.Retain()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -58,7 +63,7 @@ func (w *Workspace) Pin(holder id.Mount, key TreeKey, tree manifest.Tree) *Pin {
 	}
 	w.touchMember(key)
 	w.pinCounts[key]++
-	return &Pin{holder: holder, workspaceID: w.ID(), key: key, tree: tree, workspace: w}
+	return p
 }
 
 // adopt binds a pin of an earlier process to its workspace, which is being loaded.
@@ -152,6 +157,7 @@ func (p *Pin) Persist(isRecovery bool) error {
 	if earlier != nil {
 		p.inherited, p.lost, p.damagedEarlier = earlier.inherited, earlier.lost, earlier.damagedEarlier
 		earlier.inherited = nil
+		p.readErrorCount.Store(0) // The mount may have caused any of them.
 	} else if isRecovery {
 		p.lost = []*pb.CacheSegmentReference{{}}
 	}
@@ -265,10 +271,10 @@ func (p *Pin) ReadCachedChunk(hash chunk.Hash, buffer []byte) ([]byte, error) {
 // are intact. It costs two system calls per unchanged segment.
 func (p *Pin) CheckIntegrity() error {
 	w := p.workspace
-	w.markSuspectAfterReadErrors()
 	w.mutex.RLock()
 	segments, lost := p.listSegments(), p.lost
 	w.mutex.RUnlock()
+	p.verifyAfterReadErrors(segments)
 	for _, segment := range segments {
 		if !segment.check() {
 			w.flushIndex()

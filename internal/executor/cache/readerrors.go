@@ -1,30 +1,39 @@
 package cache
 
-import "sync"
+import "time"
 
 // A mount's read that the disk fails reaches no process of the executor, and changes no stamp. But Btrfs counts such errors,
-// so a new count makes every segment suspect. See journal/bugs/failed-disk-read-leaves-no-record.md.
+// so a pin hashes its segments if that count has changed during its life. See journal/bugs/failed-disk-read-leaves-no-record.md.
 
-// readErrorState has the result of Config.CountReadErrors that the segments of a workspace were last made suspect for.
-// Its mutex is taken before the workspace's.
-type readErrorState struct {
-	mutex sync.Mutex
+// A readErrorSample is a result of Config.CountReadErrors, and a time just after that call.
+type readErrorSample struct {
 	count uint64
+	time  time.Time
 }
 
-// markSuspectAfterReadErrors precedes the check of segments.
-func (w *Workspace) markSuspectAfterReadErrors() {
-	w.readErrors.mutex.Lock()
-	defer w.readErrors.mutex.Unlock()
-	count := w.cache.config.CountReadErrors()
-	if count == w.readErrors.count {
+func (c *Cache) sampleReadErrors() readErrorSample {
+	return readErrorSample{c.config.CountReadErrors(), time.Now()}
+}
+
+// verifyAfterReadErrors marks those of segments as damaged that an error since the pin's last check has left unreadable.
+func (p *Pin) verifyAfterReadErrors(segments []*Segment) {
+	c := p.workspace.cache
+	if sample := c.sampleReadErrors(); sample.count != p.readErrorCount.Load() {
+		for _, segment := range segments {
+			segment.verifyAfter(c, sample)
+		}
+		p.readErrorCount.Store(sample.count)
+	}
+}
+
+// verifyAfter hashes the segment, unless another call began to after the errors of sample. Errors that follow cause no repeat.
+func (s *Segment) verifyAfter(c *Cache, sample readErrorSample) {
+	s.verifyMutex.Lock()
+	defer s.verifyMutex.Unlock()
+	if s.verifiedSample.count == sample.count || s.verifiedSample.time.After(sample.time) || s.getState() == stateDamaged {
 		return
 	}
-	w.readErrors.count = count
-	for _, segment := range w.listSegments() {
-		segment.mutex.Lock()
-		segment.detectChange() // It tells another program's write from the cache's own only while the segment is not suspect.
-		segment.changeCount++
-		segment.mutex.Unlock()
+	if s.verifiedSample = c.sampleReadErrors(); !s.verify() {
+		s.seal(stateDamaged)
 	}
 }

@@ -1,9 +1,11 @@
 package cache
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/internal/format/id"
 )
@@ -23,4 +25,23 @@ func TestReadErrorMakesTheNextCheckHashTheSegments(t *testing.T) {
 	require.NoError(t, pin.CheckIntegrity(), "without a new error, nothing is hashed")
 	errorCount++
 	require.ErrorIs(t, pin.CheckIntegrity(), ErrDamaged)
+}
+
+func TestContinualReadErrorsOfOtherFilesDamageNoSegment(t *testing.T) {
+	c, workspaceID, v := openCache(t, t.TempDir(), 0), id.New[id.Workspace](), version{}.replaceFiles(0, 20, 100_000)
+	var errorCount atomic.Uint64
+	c.config.CountReadErrors = func() uint64 { return errorCount.Add(1) }
+	pin, _ := pinVersion(t, c, workspaceID, id.Mount{}, v)
+	defer pin.Release()
+	var checks errgroup.Group
+	for range 8 {
+		checks.Go(func() (err error) {
+			for count := 0; count < 10 && err == nil; count++ {
+				pin.workspace.CheckSegments()
+				err = pin.CheckIntegrity()
+			}
+			return err
+		})
+	}
+	require.NoError(t, checks.Wait())
 }

@@ -33,7 +33,6 @@ const (
 // CheckSegments retires every current segment that is damaged or no longer has its
 // name, and copies its intact chunks to a new one. It costs two stat calls per unchanged segment.
 func (w *Workspace) CheckSegments() {
-	w.markSuspectAfterReadErrors()
 	isBad := func(segment *Segment) bool {
 		return segment.findHiddenChange(&w.cache.writeWatcher) || !segment.check() || !segment.isShareable()
 	}

@@ -79,8 +79,10 @@ type Segment struct {
 	// missingCount counts the planned chunks that are not written yet.
 	missingCount atomic.Int64
 
-	// verifyMutex makes concurrent checks share one verification, and guards mayLackWrites.
+	// verifyMutex makes concurrent checks share one verification, and guards the next two fields.
 	verifyMutex sync.Mutex
+	// verifiedSample precedes the last verification that a read error has caused.
+	verifiedSample readErrorSample
 	// mayLackWrites says that an earlier process ended without syncing the file. Any descriptor may have consumed the error of its writeback.
 	mayLackWrites bool
 

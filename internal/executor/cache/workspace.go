@@ -41,8 +41,6 @@ type Workspace struct {
 	planMutex sync.Mutex
 	tail      appendTarget
 
-	readErrors readErrorState
-
 	mutex    sync.RWMutex
 	segments []*Segment // The current segments. Pins share the slice, so it is never modified in place.
 	retired  []*Segment // Kept for the pins that use them.
@@ -78,10 +76,8 @@ func loadWorkspace(c *Cache, s *slot) (*Workspace, error) {
 		return nil, fmt.Errorf("load the cache of workspace %s: %w", s.id, err)
 	}
 	w.removeLeftovers()
-	w.readErrors.count = c.config.CountReadErrors()
 	for _, holder := range c.listInherited(s.id) {
 		holder.adopt(w)
-		w.readErrors.count = 0 // Its mount may have caused any of them.
 	}
 	w.removeUnpinned()
 	w.summarizeMembers()
