@@ -53,6 +53,8 @@ export interface UnreportedCommit {
   requestId: string;
   workspace: string;
   generation: number;
+  /** Another commit had used requestId and made generation, so this mount's changes were not saved. */
+  replayed: boolean;
 }
 
 /** Ends a commit's request: it acknowledges the reply, or cancels a request that got none. */
@@ -263,7 +265,12 @@ export class Client extends WorkspaceClient {
     const request = { directory, discard: options.discard };
     const { unreportedCommit: commit } = await this.mutate((api, wire) => api.unmount(request, wire), callOptions);
     return (
-      commit && { requestId: commit.requestKey, workspace: commit.workspace, generation: Number(commit.generation) }
+      commit && {
+        requestId: commit.requestKey,
+        workspace: commit.workspace,
+        generation: Number(commit.generation),
+        replayed: commit.replayed,
+      }
     );
   }
 

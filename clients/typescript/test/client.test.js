@@ -3,8 +3,8 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { createReadStream, mkdtempSync, openAsBlob, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:http";
+import { createReadStream, mkdtempSync, openAsBlob, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
+import { createServer, request } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { Readable } from "node:stream";
@@ -15,6 +15,7 @@ import { Client } from "snapws";
 const directory = mkdtempSync(join(tmpdir(), "snapws-typescript-"));
 /** Its socket's path is too long for sockaddr_un. */
 const clusterDirectory = join(directory, "long".repeat(30));
+const shortSocketPath = join(directory, "socket");
 const runCommand = (...words) => JSON.parse(execFileSync(process.env.SNAPWS_TEST_BINARY, [...words, "--json"]));
 
 let gateway;
@@ -33,6 +34,7 @@ before(() => {
   const token = issueToken("acme/");
   gateway = new Client({ endpoint: node.url, caFile: node.ca_file, token: async () => token, timeoutMs: 120_000 });
   executor = new Client({ socket, timeoutMs: 120_000 });
+  symlinkSync(socket, shortSocketPath);
 });
 
 after(() => {
@@ -48,6 +50,18 @@ async function collectItems(items) {
     collected.push(item);
   }
   return collected;
+}
+
+async function commitWithoutAcknowledgement(path, requestKey) {
+  const call = request({
+    socketPath: shortSocketPath,
+    method: "POST",
+    path: "/snapws.v1.ExecutorService/Commit",
+    headers: { "content-type": "application/json" },
+  });
+  call.end(JSON.stringify({ directory: btoa(path), requestKey, acknowledgementId: path }));
+  const [response] = await once(call, "response");
+  assert.equal(response.statusCode, 200, (await buffer(response)).toString());
 }
 
 test("a back end reads, commits three files, gets a conflict and watches", async () => {
@@ -368,6 +382,21 @@ test("a mount is checkpointed, resumed, rebased and committed", async () => {
   assert.equal(await executor.abortCommit(resumed), false);
   assert.equal(await executor.unmount(resumed), undefined);
   await executor.deleteCheckpoint(checkpoint);
+});
+
+test("unmount says that an unreported commit was a replay", async () => {
+  const requestId = "job";
+  await executor.create("replayed");
+  const [first, second] = await Promise.all(
+    ["first-run", "second-run"].map((name) => executor.mount("replayed", join(directory, name))),
+  );
+  for (const mount of [first, second]) {
+    writeFileSync(join(mount.path, "result"), mount.path);
+    await commitWithoutAcknowledgement(mount.path, requestId);
+  }
+  const expected = { requestId, workspace: "replayed", generation: 2 };
+  assert.deepEqual(await executor.unmount(first), { ...expected, replayed: false });
+  assert.deepEqual(await executor.unmount(second, { discard: true }), { ...expected, replayed: true });
 });
 
 test("updateConfiguration is atomic", async () => {
