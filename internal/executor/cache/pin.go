@@ -294,6 +294,7 @@ func (p *Pin) Release() {
 	p.releaseOnce.Do(func() {
 		w := p.workspace
 		w.cache.removeHolder(p)
+		p.scheduleScrubAfterReadErrors()
 		w.mutex.Lock()
 		for _, segment := range slices.Concat(p.segments, p.inherited) {
 			segment.pinCount--

@@ -26,6 +26,18 @@ func (p *Pin) verifyAfterReadErrors(segments []*Segment) {
 	}
 }
 
+// scheduleScrubAfterReadErrors is for a mount that ends without a check, as that of a failed run does. The scrub precedes the next pin.
+func (p *Pin) scheduleScrubAfterReadErrors() {
+	if p.holder.IsZero() || p.workspace.cache.config.CountReadErrors() == p.readErrorCount.Load() {
+		return
+	}
+	for _, segment := range p.segments {
+		segment.mutex.Lock()
+		segment.scrubTime, segment.mayHideChange = time.Now(), true
+		segment.mutex.Unlock()
+	}
+}
+
 // verifyAfter hashes the segment, unless another call began to after the errors of sample. Errors that follow cause no repeat.
 func (s *Segment) verifyAfter(c *Cache, sample readErrorSample) {
 	s.verifyMutex.Lock()

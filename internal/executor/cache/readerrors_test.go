@@ -27,6 +27,21 @@ func TestReadErrorMakesTheNextCheckHashTheSegments(t *testing.T) {
 	require.ErrorIs(t, pin.CheckIntegrity(), ErrDamaged)
 }
 
+func TestReadErrorOfAMountThatEndsUncheckedReachesNoLaterPin(t *testing.T) {
+	c, workspaceID, v := openCache(t, t.TempDir(), 0), id.New[id.Workspace](), version{}.replaceFiles(0, 20, 100_000)
+	var errorCount uint64
+	c.config.CountReadErrors = func() uint64 { return errorCount }
+	pin, _ := pinVersion(t, c, workspaceID, id.New[id.Mount](), v)
+	segment := pin.ListAttached()[0]
+	flipByte(t, segment.path)
+	segment.stamp = segment.takeStamp()
+	errorCount++
+	pin.Release()
+	pin, fetchedCount := pinVersion(t, c, workspaceID, id.Mount{}, v)
+	defer pin.Release()
+	require.Equal(t, 1, fetchedCount)
+}
+
 func TestContinualReadErrorsOfOtherFilesDamageNoSegment(t *testing.T) {
 	c, workspaceID, v := openCache(t, t.TempDir(), 0), id.New[id.Workspace](), version{}.replaceFiles(0, 20, 100_000)
 	var errorCount atomic.Uint64
