@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -329,7 +330,10 @@ func CaptureWhilePublished(ctx context.Context, scanner *Scanner, options Captur
 		return nil, err
 	}
 	capture, err := scanner.Capture(ctx, options)
-	if err != nil {
+	if errors.Is(err, unix.EIO) && scanner.Flusher != nil && !options.AcceptsLostWrites {
+		// A block whose write has failed can be unreadable before the file system has reported the loss.
+		return nil, cmp.Or(scanner.Flusher.SyncFileSystem(), checkPublished(), err)
+	} else if err != nil {
 		return nil, err
 	}
 	if err := checkPublished(); err != nil {

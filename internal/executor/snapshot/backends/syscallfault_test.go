@@ -59,6 +59,9 @@ func installListener(numbers []uint32) (int, error) {
 	return int(listener), nil
 }
 
+// everyCall is a callIndex of runWithFailedCall.
+const everyCall = -1
+
 // runWithFailedCall runs operation on a thread of its own, whose call of numbers at callIndex fails with errno.
 // failedCall is the number of that system call, or -1 if the thread made too few.
 func (f *fixture) runWithFailedCall(numbers []uint32, callIndex int, errno unix.Errno, operation func() error) (failedCall int32, err error) {
@@ -76,7 +79,7 @@ func (f *fixture) runWithFailedCall(numbers []uint32, callIndex int, errno unix.
 				continue // A signal has interrupted the call, which restarts.
 			}
 			response := seccompResponse{id: call.id, flag: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
-			if index++; index-1 == callIndex {
+			if index++; index-1 == callIndex || callIndex == everyCall {
 				response = seccompResponse{id: call.id, errno: -int32(errno)}
 				failedNumber.Store(call.number)
 			}
@@ -241,5 +244,25 @@ func TestLiveRebaseKeepsTheRunsFilesIfASystemCallFails(t *testing.T) {
 			capture.Close()
 			require.NoError(f, repeatWhileBusy(func() error { return mount.Unmount(f.Context(), nil) }))
 		}
+	})
+}
+
+// Btrfs cannot read a directory whose write has failed, and turns read-only only at its next commit.
+func TestReadErrorOfAScanIsALostWriteOnlyIfTheSyncFails(t *testing.T) {
+	testcluster.RequirePrivilege(t)
+	forEachVariant(t, []string{variantOverlay, variantCopy}, func(f *fixture) {
+		mount := f.mount(f.createBase("mkdir d; echo base >d/file"))
+		require.NoError(f, writeFile(mount.Target+"/own", "1"))
+		captureWithFailedCalls := func(numbers ...uint32) error {
+			_, err := f.runWithFailedCall(numbers, everyCall, unix.EIO, func() error {
+				_, err := mount.Capture(f.Context(), snapshot.CaptureOptions{})
+				return err
+			})
+			return err
+		}
+		require.ErrorIs(f, captureWithFailedCalls(unix.SYS_GETDENTS64), unix.EIO)
+		require.NoError(f, mount.CheckIntegrity())
+		f.requireCode(captureWithFailedCalls(unix.SYS_GETDENTS64, unix.SYS_SYNCFS), apierror.BaseDamaged)
+		f.requireCode(mount.CheckIntegrity(), apierror.BaseDamaged)
 	})
 }
