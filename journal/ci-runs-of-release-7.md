@@ -12,8 +12,10 @@ A test that failed once is a bug, so each failure has its cause here. The runs h
 | cc0ea3f | `TestRemovedStorageNodeIsRevoked` | [A relay refused the node that had removed itself.](bugs/node-that-removes-itself-is-refused.md) | Every route answers it. |
 | d008a43 | `TestLostWritesAreDetectedAfterAReboot` | A script outside CI sent `SIGTERM` to a stored process ID, which a storage node had been given since. The run took 1,633 s. | None in the repository. |
 | 5a9b030 | `TestSignalEndsALazyRunWhileItsExecutorIsPaused`, in both tagged stages | [A killed executor waited for a readahead](bugs/killed-executor-waits-for-its-readahead.md), in the clean-up. The run took 1,215 s. | The clean-up kills the device server first. The bug is open, and a `Kill` or `Wipe` within a test can still meet it. |
+| 0b6d199 | `TestFailedWritebackOfThePoolIsNeverCommitted` | A stall put its commit [between a failed write of Btrfs and its abort](bugs/unreadable-pool-was-an-internal-error.md). The run took 1,568 s. | A scan that gets `EIO` looks for lost writes. |
+| 0b6d199 | the builds of two packages | A script outside CI deleted entries of Go's build cache that were in use. | None in the repository. |
 
-The last four were intermittent.
+The failed tests from ac06d57 on were intermittent.
 
 ## Finding intermittent failures before CI does
 
