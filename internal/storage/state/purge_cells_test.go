@@ -363,3 +363,17 @@ func TestRepeatAtVersion5ErasesTheFailedMergeOfAPurgedFork(t *testing.T) {
 	require.Len(t, copies, 1)
 	require.Equal(t, sourceID, copies[0].WorkspaceId)
 }
+
+func TestTagOfADeletedWorkspaceCanBeDeletedForItsPurge(t *testing.T) {
+	c := statetest.New(t)
+	c.Create("w", "a=1")
+	require.NoError(t, applyOperation(c, &pb.SetTag{Workspace: "w", Name: "first"}))
+	deleteWorkspace(c, "w")
+	plan, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "w", Delete: true})
+	require.NoError(t, err)
+	require.ErrorContains(t, applyOperation(c, plan.Operation), `tag "first" holds`)
+	require.ErrorContains(t, applyOperation(c, &pb.SetTag{Workspace: "w", Name: "second"}), "was deleted")
+	require.ErrorContains(t, applyOperation(c, &pb.SetTag{Workspace: "w", Name: "second", Delete: true}), "was deleted")
+	require.NoError(t, applyOperation(c, &pb.SetTag{Workspace: "w", Name: "first", Delete: true}))
+	require.NoError(t, applyOperation(c, plan.Operation))
+}

@@ -185,13 +185,25 @@ func (t *transaction) setRules(update *pb.SetRules) (*pb.Result, error) {
 	return &pb.Result{Workspace: t.describeWithLabels(workspace)}, t.saveConfiguration(workspace)
 }
 
-// setTag adds or deletes a tag. A tag does not move, because that could expose a generation to collection unasked.
 // countedTagBytes is the length of the value of a tag that counts in the metadata_bytes of its generation, as each does that was set since version 5.
 // That of an earlier one has only the generation.
 const countedTagBytes = 9
 
-func (t *transaction) setTag(tag *pb.SetTag) (*pb.Result, error) {
+// findTaggedWorkspace falls back, for a deletion, to the deleted workspace whose purge the tag would refuse. That is since version 5.
+func (t *transaction) findTaggedWorkspace(tag *pb.SetTag) (*pb.WorkspaceRecord, error) {
 	workspace, err := t.findWorkspace(tag.Workspace)
+	if tag.Delete && apierror.HasCode(err, apierror.NotFound) && t.isActive(format.StateVersion5) {
+		deleted := t.getWorkspace(t.get(makeKey(tableDeletedName, []byte(tag.Workspace))))
+		if deleted.GetStatus() == statusDeleted && t.get(makeKey(tableTag, deleted.Id, []byte(tag.Name))) != nil {
+			return deleted, nil
+		}
+	}
+	return workspace, err
+}
+
+// setTag adds or deletes a tag. A tag does not move, because that could expose a generation to collection unasked.
+func (t *transaction) setTag(tag *pb.SetTag) (*pb.Result, error) {
+	workspace, err := t.findTaggedWorkspace(tag)
 	if err := cmp.Or(err, manifest.ValidateName("tag", tag.Name)); err != nil {
 		return nil, err
 	}
