@@ -140,6 +140,7 @@ type Command struct {
 	//	*Command_UpdateConfiguration
 	//	*Command_AssignNamespace
 	//	*Command_ClaimNamespace
+	//	*Command_RecordRemoteFork
 	//	*Command_Tick
 	//	*Command_UpdatePack
 	//	*Command_ExpireGenerations
@@ -461,6 +462,15 @@ func (x *Command) GetClaimNamespace() *ClaimNamespace {
 	return nil
 }
 
+func (x *Command) GetRecordRemoteFork() *Ancestor {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordRemoteFork); ok {
+			return x.RecordRemoteFork
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTick() *Tick {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_Tick); ok {
@@ -715,6 +725,11 @@ type Command_ClaimNamespace struct {
 	ClaimNamespace *ClaimNamespace `protobuf:"bytes,61,opt,name=claim_namespace,json=claimNamespace,proto3,oneof"`
 }
 
+type Command_RecordRemoteFork struct {
+	// Since version 5. Tells the source's cell of a commit to a fork in another cell, whose loss would take the only record. Idempotent.
+	RecordRemoteFork *Ancestor `protobuf:"bytes,62,opt,name=record_remote_fork,json=recordRemoteFork,proto3,oneof"`
+}
+
 type Command_Tick struct {
 	// Only storage nodes may propose field numbers from 100 on.
 	Tick *Tick `protobuf:"bytes,100,opt,name=tick,proto3,oneof"`
@@ -831,6 +846,8 @@ func (*Command_UpdateConfiguration) isCommand_Operation() {}
 func (*Command_AssignNamespace) isCommand_Operation() {}
 
 func (*Command_ClaimNamespace) isCommand_Operation() {}
+
+func (*Command_RecordRemoteFork) isCommand_Operation() {}
 
 func (*Command_Tick) isCommand_Operation() {}
 
@@ -3482,7 +3499,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\tsnapws.v1\x1a\x0eancestry.proto\x1a\n" +
-	"cell.proto\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vquota.proto\x1a\vrules.proto\x1a\vstate.proto\x1a\vusage.proto\"\x91\x18\n" +
+	"cell.proto\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vquota.proto\x1a\vrules.proto\x1a\vstate.proto\x1a\vusage.proto\"\xd6\x18\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12!\n" +
@@ -3522,7 +3539,8 @@ const file_command_proto_rawDesc = "" +
 	"\rupdate_labels\x18+ \x01(\v2\x1e.snapws.v1.UpdateLabelsRequestH\x00R\fupdateLabels\x12Z\n" +
 	"\x14update_configuration\x18, \x01(\v2%.snapws.v1.UpdateConfigurationRequestH\x00R\x13updateConfiguration\x12G\n" +
 	"\x10assign_namespace\x18< \x01(\v2\x1a.snapws.v1.AssignNamespaceH\x00R\x0fassignNamespace\x12D\n" +
-	"\x0fclaim_namespace\x18= \x01(\v2\x19.snapws.v1.ClaimNamespaceH\x00R\x0eclaimNamespace\x12%\n" +
+	"\x0fclaim_namespace\x18= \x01(\v2\x19.snapws.v1.ClaimNamespaceH\x00R\x0eclaimNamespace\x12C\n" +
+	"\x12record_remote_fork\x18> \x01(\v2\x13.snapws.v1.AncestorH\x00R\x10recordRemoteFork\x12%\n" +
 	"\x04tick\x18d \x01(\v2\x0f.snapws.v1.TickH\x00R\x04tick\x128\n" +
 	"\vupdate_pack\x18e \x01(\v2\x15.snapws.v1.UpdatePackH\x00R\n" +
 	"updatePack\x12M\n" +
@@ -3855,30 +3873,31 @@ var file_command_proto_goTypes = []any{
 	(*UpdateConfigurationRequest)(nil), // 40: snapws.v1.UpdateConfigurationRequest
 	(*AssignNamespace)(nil),            // 41: snapws.v1.AssignNamespace
 	(*ClaimNamespace)(nil),             // 42: snapws.v1.ClaimNamespace
-	(*FinishPurge)(nil),                // 43: snapws.v1.FinishPurge
-	(*DropUploads)(nil),                // 44: snapws.v1.DropUploads
-	(*DeclareOrigins)(nil),             // 45: snapws.v1.DeclareOrigins
-	(*ConfirmExecutors)(nil),           // 46: snapws.v1.ConfirmExecutors
-	(*SetMapEpoch)(nil),                // 47: snapws.v1.SetMapEpoch
-	(*ImportNamespaces)(nil),           // 48: snapws.v1.ImportNamespaces
-	(*LowerRevocationHorizon)(nil),     // 49: snapws.v1.LowerRevocationHorizon
-	(*YieldNamespace)(nil),             // 50: snapws.v1.YieldNamespace
-	(*WorkspaceInfo)(nil),              // 51: snapws.v1.WorkspaceInfo
-	(*GenerationInfo)(nil),             // 52: snapws.v1.GenerationInfo
-	(*SkippedReport)(nil),              // 53: snapws.v1.SkippedReport
-	(*Omissions)(nil),                  // 54: snapws.v1.Omissions
-	(*CheckpointInfo)(nil),             // 55: snapws.v1.CheckpointInfo
-	(*Quota)(nil),                      // 56: snapws.v1.Quota
-	(*Namespace)(nil),                  // 57: snapws.v1.Namespace
-	(*ErasureProgress)(nil),            // 58: snapws.v1.ErasureProgress
-	(*Entry)(nil),                      // 59: snapws.v1.Entry
-	(*InlineChunk)(nil),                // 60: snapws.v1.InlineChunk
-	(*Pack)(nil),                       // 61: snapws.v1.Pack
-	(*CreationSource)(nil),             // 62: snapws.v1.CreationSource
-	(*PathRules)(nil),                  // 63: snapws.v1.PathRules
-	(*RuleKinds)(nil),                  // 64: snapws.v1.RuleKinds
-	(*MemberSettings)(nil),             // 65: snapws.v1.MemberSettings
-	(*CompactionDebt)(nil),             // 66: snapws.v1.CompactionDebt
+	(*Ancestor)(nil),                   // 43: snapws.v1.Ancestor
+	(*FinishPurge)(nil),                // 44: snapws.v1.FinishPurge
+	(*DropUploads)(nil),                // 45: snapws.v1.DropUploads
+	(*DeclareOrigins)(nil),             // 46: snapws.v1.DeclareOrigins
+	(*ConfirmExecutors)(nil),           // 47: snapws.v1.ConfirmExecutors
+	(*SetMapEpoch)(nil),                // 48: snapws.v1.SetMapEpoch
+	(*ImportNamespaces)(nil),           // 49: snapws.v1.ImportNamespaces
+	(*LowerRevocationHorizon)(nil),     // 50: snapws.v1.LowerRevocationHorizon
+	(*YieldNamespace)(nil),             // 51: snapws.v1.YieldNamespace
+	(*WorkspaceInfo)(nil),              // 52: snapws.v1.WorkspaceInfo
+	(*GenerationInfo)(nil),             // 53: snapws.v1.GenerationInfo
+	(*SkippedReport)(nil),              // 54: snapws.v1.SkippedReport
+	(*Omissions)(nil),                  // 55: snapws.v1.Omissions
+	(*CheckpointInfo)(nil),             // 56: snapws.v1.CheckpointInfo
+	(*Quota)(nil),                      // 57: snapws.v1.Quota
+	(*Namespace)(nil),                  // 58: snapws.v1.Namespace
+	(*ErasureProgress)(nil),            // 59: snapws.v1.ErasureProgress
+	(*Entry)(nil),                      // 60: snapws.v1.Entry
+	(*InlineChunk)(nil),                // 61: snapws.v1.InlineChunk
+	(*Pack)(nil),                       // 62: snapws.v1.Pack
+	(*CreationSource)(nil),             // 63: snapws.v1.CreationSource
+	(*PathRules)(nil),                  // 64: snapws.v1.PathRules
+	(*RuleKinds)(nil),                  // 65: snapws.v1.RuleKinds
+	(*MemberSettings)(nil),             // 66: snapws.v1.MemberSettings
+	(*CompactionDebt)(nil),             // 67: snapws.v1.CompactionDebt
 }
 var file_command_proto_depIdxs = []int32{
 	34, // 0: snapws.v1.Command.rejection:type_name -> snapws.v1.Error
@@ -3904,64 +3923,65 @@ var file_command_proto_depIdxs = []int32{
 	40, // 20: snapws.v1.Command.update_configuration:type_name -> snapws.v1.UpdateConfigurationRequest
 	41, // 21: snapws.v1.Command.assign_namespace:type_name -> snapws.v1.AssignNamespace
 	42, // 22: snapws.v1.Command.claim_namespace:type_name -> snapws.v1.ClaimNamespace
-	27, // 23: snapws.v1.Command.tick:type_name -> snapws.v1.Tick
-	28, // 24: snapws.v1.Command.update_pack:type_name -> snapws.v1.UpdatePack
-	29, // 25: snapws.v1.Command.expire_generations:type_name -> snapws.v1.ExpireGenerations
-	30, // 26: snapws.v1.Command.prune_records:type_name -> snapws.v1.PruneRecords
-	31, // 27: snapws.v1.Command.compact_workspace:type_name -> snapws.v1.CompactWorkspace
-	32, // 28: snapws.v1.Command.finish_collection:type_name -> snapws.v1.FinishCollection
-	4,  // 29: snapws.v1.Command.raise_format_version:type_name -> snapws.v1.RaiseFormatVersion
-	5,  // 30: snapws.v1.Command.complete_keyed_sum:type_name -> snapws.v1.CompleteKeyedSum
-	6,  // 31: snapws.v1.Command.revoke_identity:type_name -> snapws.v1.RevokeIdentity
-	43, // 32: snapws.v1.Command.finish_purge:type_name -> snapws.v1.FinishPurge
-	44, // 33: snapws.v1.Command.drop_uploads:type_name -> snapws.v1.DropUploads
-	2,  // 34: snapws.v1.Command.mark_reserved:type_name -> snapws.v1.MarkReserved
-	45, // 35: snapws.v1.Command.declare_origins:type_name -> snapws.v1.DeclareOrigins
-	46, // 36: snapws.v1.Command.confirm_executors:type_name -> snapws.v1.ConfirmExecutors
-	47, // 37: snapws.v1.Command.set_map_epoch:type_name -> snapws.v1.SetMapEpoch
-	48, // 38: snapws.v1.Command.import_namespaces:type_name -> snapws.v1.ImportNamespaces
-	49, // 39: snapws.v1.Command.lower_revocation_horizon:type_name -> snapws.v1.LowerRevocationHorizon
-	50, // 40: snapws.v1.Command.yield_namespace:type_name -> snapws.v1.YieldNamespace
-	34, // 41: snapws.v1.Result.error:type_name -> snapws.v1.Error
-	51, // 42: snapws.v1.Result.workspace:type_name -> snapws.v1.WorkspaceInfo
-	52, // 43: snapws.v1.Result.generation:type_name -> snapws.v1.GenerationInfo
-	53, // 44: snapws.v1.Result.skipped_report:type_name -> snapws.v1.SkippedReport
-	54, // 45: snapws.v1.Result.omissions:type_name -> snapws.v1.Omissions
-	55, // 46: snapws.v1.Result.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	56, // 47: snapws.v1.Result.quota:type_name -> snapws.v1.Quota
-	57, // 48: snapws.v1.Result.namespace:type_name -> snapws.v1.Namespace
-	33, // 49: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
-	58, // 50: snapws.v1.RenewSession.erasure:type_name -> snapws.v1.ErasureProgress
-	59, // 51: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
-	11, // 52: snapws.v1.Change.sources:type_name -> snapws.v1.Source
-	0,  // 53: snapws.v1.Change.role:type_name -> snapws.v1.ChangeRole
-	59, // 54: snapws.v1.Change.expected:type_name -> snapws.v1.Entry
-	12, // 55: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
-	60, // 56: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
-	61, // 57: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
-	13, // 58: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
-	62, // 59: snapws.v1.StageDelta.source:type_name -> snapws.v1.CreationSource
-	13, // 60: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
-	17, // 61: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
-	14, // 62: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
-	19, // 63: snapws.v1.Commit.fork_merge:type_name -> snapws.v1.ForkMerge
-	53, // 64: snapws.v1.Commit.skipped_report:type_name -> snapws.v1.SkippedReport
-	17, // 65: snapws.v1.CreateCheckpoint.payload:type_name -> snapws.v1.Payload
-	17, // 66: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
-	63, // 67: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
-	62, // 68: snapws.v1.CreateWorkspace.source:type_name -> snapws.v1.CreationSource
-	53, // 69: snapws.v1.CreateWorkspace.skipped_report:type_name -> snapws.v1.SkippedReport
-	63, // 70: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
-	64, // 71: snapws.v1.SetRules.kept_kinds:type_name -> snapws.v1.RuleKinds
-	65, // 72: snapws.v1.Tick.member_settings:type_name -> snapws.v1.MemberSettings
-	61, // 73: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
-	61, // 74: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
-	66, // 75: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	43, // 23: snapws.v1.Command.record_remote_fork:type_name -> snapws.v1.Ancestor
+	27, // 24: snapws.v1.Command.tick:type_name -> snapws.v1.Tick
+	28, // 25: snapws.v1.Command.update_pack:type_name -> snapws.v1.UpdatePack
+	29, // 26: snapws.v1.Command.expire_generations:type_name -> snapws.v1.ExpireGenerations
+	30, // 27: snapws.v1.Command.prune_records:type_name -> snapws.v1.PruneRecords
+	31, // 28: snapws.v1.Command.compact_workspace:type_name -> snapws.v1.CompactWorkspace
+	32, // 29: snapws.v1.Command.finish_collection:type_name -> snapws.v1.FinishCollection
+	4,  // 30: snapws.v1.Command.raise_format_version:type_name -> snapws.v1.RaiseFormatVersion
+	5,  // 31: snapws.v1.Command.complete_keyed_sum:type_name -> snapws.v1.CompleteKeyedSum
+	6,  // 32: snapws.v1.Command.revoke_identity:type_name -> snapws.v1.RevokeIdentity
+	44, // 33: snapws.v1.Command.finish_purge:type_name -> snapws.v1.FinishPurge
+	45, // 34: snapws.v1.Command.drop_uploads:type_name -> snapws.v1.DropUploads
+	2,  // 35: snapws.v1.Command.mark_reserved:type_name -> snapws.v1.MarkReserved
+	46, // 36: snapws.v1.Command.declare_origins:type_name -> snapws.v1.DeclareOrigins
+	47, // 37: snapws.v1.Command.confirm_executors:type_name -> snapws.v1.ConfirmExecutors
+	48, // 38: snapws.v1.Command.set_map_epoch:type_name -> snapws.v1.SetMapEpoch
+	49, // 39: snapws.v1.Command.import_namespaces:type_name -> snapws.v1.ImportNamespaces
+	50, // 40: snapws.v1.Command.lower_revocation_horizon:type_name -> snapws.v1.LowerRevocationHorizon
+	51, // 41: snapws.v1.Command.yield_namespace:type_name -> snapws.v1.YieldNamespace
+	34, // 42: snapws.v1.Result.error:type_name -> snapws.v1.Error
+	52, // 43: snapws.v1.Result.workspace:type_name -> snapws.v1.WorkspaceInfo
+	53, // 44: snapws.v1.Result.generation:type_name -> snapws.v1.GenerationInfo
+	54, // 45: snapws.v1.Result.skipped_report:type_name -> snapws.v1.SkippedReport
+	55, // 46: snapws.v1.Result.omissions:type_name -> snapws.v1.Omissions
+	56, // 47: snapws.v1.Result.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	57, // 48: snapws.v1.Result.quota:type_name -> snapws.v1.Quota
+	58, // 49: snapws.v1.Result.namespace:type_name -> snapws.v1.Namespace
+	33, // 50: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
+	59, // 51: snapws.v1.RenewSession.erasure:type_name -> snapws.v1.ErasureProgress
+	60, // 52: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
+	11, // 53: snapws.v1.Change.sources:type_name -> snapws.v1.Source
+	0,  // 54: snapws.v1.Change.role:type_name -> snapws.v1.ChangeRole
+	60, // 55: snapws.v1.Change.expected:type_name -> snapws.v1.Entry
+	12, // 56: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
+	61, // 57: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
+	62, // 58: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
+	13, // 59: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
+	63, // 60: snapws.v1.StageDelta.source:type_name -> snapws.v1.CreationSource
+	13, // 61: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
+	17, // 62: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
+	14, // 63: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
+	19, // 64: snapws.v1.Commit.fork_merge:type_name -> snapws.v1.ForkMerge
+	54, // 65: snapws.v1.Commit.skipped_report:type_name -> snapws.v1.SkippedReport
+	17, // 66: snapws.v1.CreateCheckpoint.payload:type_name -> snapws.v1.Payload
+	17, // 67: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
+	64, // 68: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
+	63, // 69: snapws.v1.CreateWorkspace.source:type_name -> snapws.v1.CreationSource
+	54, // 70: snapws.v1.CreateWorkspace.skipped_report:type_name -> snapws.v1.SkippedReport
+	64, // 71: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
+	65, // 72: snapws.v1.SetRules.kept_kinds:type_name -> snapws.v1.RuleKinds
+	66, // 73: snapws.v1.Tick.member_settings:type_name -> snapws.v1.MemberSettings
+	62, // 74: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
+	62, // 75: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
+	67, // 76: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4002,6 +4022,7 @@ func file_command_proto_init() {
 		(*Command_UpdateConfiguration)(nil),
 		(*Command_AssignNamespace)(nil),
 		(*Command_ClaimNamespace)(nil),
+		(*Command_RecordRemoteFork)(nil),
 		(*Command_Tick)(nil),
 		(*Command_UpdatePack)(nil),
 		(*Command_ExpireGenerations)(nil),

@@ -186,9 +186,18 @@ func (f *fixture) findFiles(text string) (paths []string) {
 }
 
 func TestPurgeOfAForkErasesWhatItsMountUploadedToAnotherCell(t *testing.T) {
+	testPurgeOfUploadsToAnotherCell(t, false)
+}
+
+func TestPurgeOfALostForkErasesWhatItsMountUploadedToAnotherCell(t *testing.T) {
+	testPurgeOfUploadsToAnotherCell(t, true)
+}
+
+func testPurgeOfUploadsToAnotherCell(t *testing.T, isForkLost bool) {
 	testcluster.RequireIntegration(t)
 	f, ctx := startCells(t, testcluster.Config{CellCount: 2, ExecutorCount: 1}), t.Context()
 	f.Create("zero/source", "")
+	location, name := f.createBackup()
 	content := make([]byte, 2<<20)
 	_, _ = rand.Read(content) // It never fails.
 	secret := string(content[1000:1064])
@@ -198,6 +207,13 @@ func TestPurgeOfAForkErasesWhatItsMountUploadedToAnotherCell(t *testing.T) {
 	require.NotEmpty(t, f.findFiles(secret))
 	f.runJSON(0, nil, "commit", directory, "--to-fork", "one/rescue")
 	f.runJSON(0, nil, "unmount", directory, "--discard")
+	if isForkLost {
+		f.stopCell(1)
+		directory := f.FoundCell(1, location, name)[0].IdentityDirectory
+		for _, arguments := range [][]string{{"add-cell"}, {"confirm-executors", f.Executors[0].Name}, {"discard-lost"}} {
+			f.runJSON(0, nil, append([]string{"cluster", "--identity-dir", directory}, arguments...)...)
+		}
+	}
 	testcluster.WaitUntil(t, "nothing remains", func() bool {
 		result, err := f.api.DeleteAndPurge(ctx, "one/rescue")
 		require.NoError(t, err)

@@ -3,14 +3,17 @@ package writeback
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/executor/changeset"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/upload"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -111,7 +114,7 @@ func (l *CommitState) commitToForkIn(ctx context.Context, target *Writer, reques
 		return l.HasPending(), err
 	}
 	if target != l.Writer {
-		if err = l.describeRemoteSource(ctx, create.Source); err == nil {
+		if err = l.prepareRemoteFork(ctx, target, create); err == nil {
 			err = target.publishTree(ctx, create, tree, read, nil, submit)
 		}
 		return response, err
@@ -123,10 +126,20 @@ func (l *CommitState) commitToForkIn(ctx context.Context, target *Writer, reques
 	return response, err
 }
 
-// describeRemoteSource completes the source of a fork in another cell than the mount's.
-func (l *CommitState) describeRemoteSource(ctx context.Context, source *pb.CreationSource) error {
+// prepareRemoteFork completes the source of a fork in the cell of target. It tells the mount's cell, which may have uploads of the same content.
+func (l *CommitState) prepareRemoteFork(ctx context.Context, target *Writer, create *pb.CreateWorkspace) error {
+	source := create.GetSource()
 	if l.storage.GetFenceIndex() > 0 {
 		source.Generation = 1 // The mount's number may be that of a lost generation.
+	}
+	isActive, err := l.storage.QueryActive(ctx, format.StateVersion5)
+	if isActive {
+		parent := &pb.Parent{WorkspaceId: source.GetWorkspaceId(), Generation: math.MaxUint64, HasUploads: true, MinUploadIndex: source.GetMinUploadIndex()}
+		fork := &pb.Ancestor{WorkspaceId: target.NewWorkspaceID().Bytes(), Record: &pb.AncestryRecord{Name: create.GetName(), Parents: []*pb.Parent{parent}}}
+		_, err = l.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_RecordRemoteFork{RecordRemoteFork: fork}})
+	}
+	if err != nil {
+		return storageclient.MarkUnapplied(err)
 	}
 	return l.addAncestors(ctx, source)
 }
@@ -137,7 +150,7 @@ func (l *CommitState) publishWithoutBase(
 ) (response *pb.CommitResponse, _ error) {
 	create := command.GetCreateWorkspace()
 	if target != l.Writer {
-		if err := l.describeRemoteSource(ctx, create.Source); err != nil {
+		if err := l.prepareRemoteFork(ctx, target, create); err != nil {
 			return nil, err
 		}
 	}

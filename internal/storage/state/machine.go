@@ -182,6 +182,8 @@ func (t *transaction) dispatch(r request) (*pb.Result, error) {
 		return t.assignNamespace(operation.AssignNamespace)
 	case *pb.Command_ClaimNamespace:
 		return t.claimNamespace(operation.ClaimNamespace)
+	case *pb.Command_RecordRemoteFork:
+		return t.recordRemoteFork(operation.RecordRemoteFork)
 	case *pb.Command_SetMapEpoch:
 		return t.setMapEpoch(operation.SetMapEpoch)
 	case *pb.Command_ImportNamespaces:

@@ -74,6 +74,19 @@ func (t *transaction) saveAncestors(ancestors ...*pb.Ancestor) {
 	}
 }
 
+// recordRemoteFork keeps fork like the record of an erased workspace. After a loss in its cell, a purge finds it by its name.
+func (t *transaction) recordRemoteFork(fork *pb.Ancestor) (*pb.Result, error) {
+	if !t.isActive(format.StateVersion5) {
+		return nil, newUnknownOperationError()
+	} else if err := cmp.Or(validateAncestors(fork), manifest.ValidateName("workspace", fork.GetRecord().GetName())); err != nil {
+		return nil, err
+	} else if !t.isRemote(fork.WorkspaceId) {
+		return nil, apierror.New(apierror.InvalidArgument, "ID %.16x is not that of another cell's workspace", fork.WorkspaceId)
+	}
+	t.saveAncestors(fork)
+	return &pb.Result{}, nil
+}
+
 // PlanRemotePurge is PlanPurge for a purge that another cell has applied.
 func (v *View) PlanRemotePurge(purge *pb.RemotePurge) (_ *pb.PurgePlan, err error) {
 	defer catchFailure(&err)

@@ -113,6 +113,8 @@ func newPurgeScope(graph ancestryGraph, subject purgeSubject, record *pb.PurgeRe
 		if cell := id.GetCell(ancestor.id); ancestor.hasRecord || !subject.isRemote {
 			unknownBeforeIndexes[cell] = max(unknownBeforeIndexes[cell], ancestor.UnknownBeforeIndex)
 		}
+	}
+	for ancestor := range graph.findAncestors(slices.Collect(maps.Keys(isPurged))...) {
 		for _, parent := range ancestor.Parents {
 			if parent.HasUploads {
 				scope.uploadSources.add(graph[string(parent.WorkspaceId)], parent.MinUploadIndex)
