@@ -13,6 +13,7 @@
 - **Repair:** Cell 0 imports the list of every cell that has had a loss, and compares it with the map. The cell that was restored last yields a duplicate (`YieldNamespace`, format version 5):
   it renames the workspaces to `displaced-ID/NAME`, 256 in an entry, and then gives up the namespace. Their earlier mounts get `history_lost`.
   A tester (a model) showed that a purge of the former name then missed them, so their ancestry records keep that name.
+  Another showed that the tables of names lack all but the last deleted workspace of a name, so the command also scans the workspaces.
 
 | option | verdict |
 | --- | --- |

@@ -18,7 +18,8 @@ After the loss of every storage node, neither the backup nor the CA has heard of
 The refusal closes the connection, so the next one presents a renewed certificate.
 
 Each cell has every confirmed revocation. So when cell 0 has copied one cell's list to another, it lowers the second's horizon to the first's, in the log (format version 5), and one surviving cell spares the renewal.
-An added cell starts with a horizon too, or its empty list would pass for a complete one. Until a cell has compared the lists, its refusal is `unavailable`.
+A new cell starts with the largest horizon, or its empty list would pass for a complete one. Its founding time was not enough, as a tester (a model) showed: no revocation reaches it before `add-cell`.
+Until a cell has compared the lists, its refusal is `unavailable`.
 
 | option | verdict |
 | --- | --- |
@@ -33,4 +34,4 @@ A first version left out the founders, and a tester (a model) showed that a seco
 - **Cost:** After a restore of all cells under the same CA, each executor of another issuer needs a new certificate. An issuer that backdates certificates delays that by as much.
 - **Limits:** The name is free again, so an issuer that goes on certifying a revoked machine readmits it, as it could under any other name. An executor of release 6d97976 ignores the horizon when it serves peers.
 - **Tests:** `TestConfirmedRevocationSurvivesTheOverride` in `test/knownbugs`, `TestRestoreRefusesThePreviousCertificatesOfAnotherIssuer` and `TestSurvivingCellSparesTheRenewalAfterARestore` in `test/fleet`,
-  and `TestRestoreRevokesTheDeletedStorageNodesOfItsCell`.
+  `TestNewCellHasNoRevocationsUntilItIsAdded` and `TestRestoreRevokesTheDeletedStorageNodesOfItsCell`.

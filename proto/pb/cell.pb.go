@@ -83,7 +83,7 @@ type CellRecord struct {
 	NamespaceCounts []uint64 `protobuf:"varint,3,rep,packed,name=namespace_counts,json=namespaceCounts,proto3" json:"namespace_counts,omitempty"`
 	// Only in the other cells. The cluster epoch of cell 0 whose assignments they accept.
 	MapEpoch []byte `protobuf:"bytes,4,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
-	// Since version 5. The lowest LowerRevocationHorizon.horizon since the cell was founded or restored.
+	// Since version 5. The lowest LowerRevocationHorizon.horizon since the cell was restored. In a new cell it starts at the largest value.
 	RevocationHorizon *int64 `protobuf:"varint,5,opt,name=revocation_horizon,json=revocationHorizon,proto3,oneof" json:"revocation_horizon,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

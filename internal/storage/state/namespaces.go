@@ -33,6 +33,8 @@ func (t *transaction) createCellRecord() {
 	record := &pb.CellRecord{Index: uint32(format.GetCell(t.membership.GetClusterId())), IsUnreconciled: t.global.FenceIndex > 0}
 	if record.Index == 0 {
 		record.NamespaceCounts = []uint64{0}
+	} else if t.isActive(format.StateVersion5) && format.GetFoundingTime(t.membership.GetClusterId()) > 0 {
+		record.RevocationHorizon = new(int64(unknownHorizon))
 	}
 	t.saveCellRecord(record)
 }

@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/storage/state"
@@ -71,6 +73,8 @@ func TestYieldedNamespaceIsRenamedInBoundedSteps(t *testing.T) {
 	}
 	require.NoError(t, applyOperation(c, &pb.DeleteWorkspace{Workspace: "acme/expired"}))
 	c.Advance(state.DefaultRetention + time.Hour)
+	previousID := c.Accept(statetest.NewCommand(&pb.DeleteWorkspace{Workspace: "acme/deleted"})).GetWorkspace().GetId()
+	require.NoError(t, createInCell(c, "acme/deleted", 0))
 	require.NoError(t, applyOperation(c, &pb.DeleteWorkspace{Workspace: "acme/deleted"}))
 	require.NoError(t, applyOperation(c, &pb.SetQuotaRequest{Prefix: "acme/", MaxWorkspaces: new(int64(1000))}))
 	epoch := c.Apply(statetest.NewCommand(&pb.Tick{KeepSettings: true})).GetClusterEpoch()
@@ -91,12 +95,32 @@ func TestYieldedNamespaceIsRenamedInBoundedSteps(t *testing.T) {
 	}
 	namespace := manifest.GetNamespace(listing.GetWorkspaces()[0].GetName())
 	require.NoError(t, applyOperation(c, &pb.UndeleteWorkspace{Workspace: namespace + "/acme/deleted"}))
+	undeletion := &pb.UndeleteWorkspace{Workspace: namespace + "/acme/deleted", WorkspaceId: previousID, NewName: namespace + "/previous"}
+	require.NoError(t, applyOperation(c, undeletion))
 	quota := c.Accept(statetest.NewCommand(&pb.SetQuotaRequest{Prefix: namespace + "/"})).GetQuota()
-	require.EqualValues(t, 302, quota.GetWorkspaceCount())
+	require.EqualValues(t, 303, quota.GetWorkspaceCount())
 	quotas, err := c.GetView().ListQuotas(&pb.ListQuotasRequest{})
 	require.NoError(t, err)
 	require.Empty(t, quotas.GetQuotas())
 	record, err := c.GetView().GetCellRecord()
 	require.NoError(t, err)
 	require.Equal(t, []uint64{2, 1}, record.GetNamespaceCounts())
+}
+
+func TestNewCellHasNoRevocationsUntilItIsAdded(t *testing.T) {
+	c := statetest.NewInCell(t, 1)
+	clusterID := c.Membership.GetClusterId()
+	horizon, isReconciled, err := c.GetView().GetRevocationHorizon(clusterID)
+	require.NoError(t, err)
+	require.EqualValues(t, math.MaxInt64, horizon)
+	require.False(t, isReconciled)
+
+	restoreTime := format.GetFoundingTime(clusterID) + 100
+	require.NoError(t, applyOperation(c, &pb.LowerRevocationHorizon{Horizon: restoreTime}))
+	require.NoError(t, applyOperation(c, &pb.LowerRevocationHorizon{Horizon: restoreTime + 1}))
+	require.True(t, apierror.HasCode(applyOperation(c, &pb.LowerRevocationHorizon{ClusterEpoch: []byte("lost")}), apierror.Conflict))
+	horizon, isReconciled, err = c.GetView().GetRevocationHorizon(clusterID)
+	require.NoError(t, err)
+	require.Equal(t, restoreTime, horizon)
+	require.True(t, isReconciled)
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strings"
 
@@ -105,6 +106,9 @@ func (v *View) ListRevokedNames(clusterID string, knownIndex uint64) (index uint
 // A restored or added cell lacks the revocations from before its founding, until it gets those of a cell that has them.
 // The revocation horizon is the time up to which some may be missing. See journal/bugs/override-undoes-a-revocation.md.
 
+// unknownHorizon is that of a new cell. No revocation reaches it until it is added, however long after its founding that is.
+const unknownHorizon = math.MaxInt64
+
 // getRevocationHorizon accepts a nil record.
 func getRevocationHorizon(record *pb.CellRecord, clusterID string) int64 {
 	if record == nil || record.RevocationHorizon == nil {
@@ -129,6 +133,6 @@ func (t *transaction) lowerRevocationHorizon(update *pb.LowerRevocationHorizon) 
 func (v *View) GetRevocationHorizon(clusterID string) (horizon int64, isReconciled bool, err error) {
 	defer catchFailure(&err)
 	record := v.getCellRecord()
-	isOpen := record != nil && (record.Index == 0 || len(record.MapEpoch) > 0)
-	return getRevocationHorizon(record, clusterID), isOpen && !record.IsUnreconciled, nil
+	horizon = getRevocationHorizon(record, clusterID)
+	return horizon, record != nil && !record.IsUnreconciled && horizon != unknownHorizon, nil
 }
