@@ -18,6 +18,8 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - An ended Python mount or `KeepRenewed` [still acts on the next mount at its path](bugs/block-exit-unmounted-a-successor.md) under an earlier release's executor. Under any, its lock can delay that mount's cleanup and expiry for a minute.
 - A majority that returns without its logs [continues without the override](bugs/empty-majority-is-not-fenced.md) (E5).
 - A rebase on a private branch [exits 3](../docs/git.md#private-checkouts) once the workspace's branch has a new commit.
+- A `git switch` that deletes a directory and creates it again makes it a replaced one, so two jobs that add untracked files there conflict.
+- `git switch --orphan` removes `.gitignore`, so the job's outputs are saved, and can conflict.
 - `check` [passes a named path that was changed and changed back](bugs/check-passes-a-directory-conflict.md), which `--require-unchanged` refuses.
 - `commit --path` that merges a file exits 3 on an unselected file that both sides deleted.
 - `diff --checkpoint` [shows a merged file of a Git directory as added](bugs/proposal-diff-omits-a-change.md).
@@ -50,10 +52,8 @@ Mounts:
 Commits and checkpoints:
 
 - A rerun's commit is admitted on all of its paths, so it can cost the holder of another path a third execution (X20).
-- With `incremental` and no `outDir`, `tsc`'s `.tsbuildinfo` is omitted while its JavaScript is saved.
-- A `git switch` that creates a directory again may make it a replaced one, so that two jobs' untracked files there conflict.
 - On 6d97976, after an expired lease, `rebase --merge union` conflicted on a file that the mount had committed before, because the common ancestor was collected.
-- Jobs conflicted once each on `node_modules` below another ignored directory, and after `git switch --orphan`.
+- Jobs conflicted once on `node_modules` below another ignored directory.
 - After one failed `Put`, Go may refuse a `tar.Reader` or a reset `bufio.Reader` that has new content.
 - After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.
 - Kept copies whose unmount had timed out once kept their TTL.

@@ -81,6 +81,22 @@ func TestRecordOfAnIncrementalBuildStaysWithItsOutputs(t *testing.T) {
 	})
 }
 
+func TestRecordWithoutAnOutputDirectoryStaysWithItsOutputs(t *testing.T) {
+	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for record, expected := range map[string]string{
+			`{"fileNames":["./lib/a.ts"]}`:                          "job",
+			`{"fileNames":["./b.ts"],"outFile":"./lib/a.js"}`:       "job",
+			`{"fileNames":["./b.ts","./lib/a.d.ts"]}`:               "main",
+			`{"fileNames":["./lib/a.ts"],"outDir":"./dist/absent"}`: "main",
+		} {
+			build := `mkdir -p lib; b=$(git branch --show-current); echo $b > lib/a.js; echo "$b" '` + record + `' > a.tsbuildinfo`
+			w := newIgnoringWorkspace(t, cluster, "lib/ '*.tsbuildinfo'", build)
+			w.change("git switch -qc job; " + build)
+			require.Equal(t, expected, w.inspectHead("cut -d ' ' -f 1 a.tsbuildinfo"), record)
+		}
+	})
+}
+
 func TestDatabaseInAPackageDirectoryThatIsSavedKeepsItsGroup(t *testing.T) {
 	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for ignored, options := range map[string]client.CommitOptions{"'*.db*'": plain, "venv/": {Save: []string{"venv"}}, "/venv": {Paths: []string{"venv"}}} {

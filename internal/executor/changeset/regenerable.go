@@ -1,9 +1,11 @@
 package changeset
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 
@@ -18,7 +20,14 @@ import (
 // maxBuildRecordBytes bounds a .tsbuildinfo file that is read.
 const maxBuildRecordBytes = 64 << 20
 
-var outputDirectoryPattern = lazyregexp.New(`"outDir":\s*"([^"]*)"`)
+// The patterns match the options of a .tsbuildinfo file that name an output, and its input files without their extensions.
+var (
+	outputOptionPattern = lazyregexp.New(`"(?:outDir|outFile|declarationDir)":\s*"([^"]*)"`)
+	inputStemPattern    = lazyregexp.New(`"([^"]+)\.[cm]?tsx?"`)
+)
+
+// emittedExtensions are those of the files that tsc writes beside an input.
+var emittedExtensions = []string{".js", ".jsx", ".mjs", ".cjs", ".d.ts", ".d.mts", ".d.cts"}
 
 // Outputs decides which paths of one capture are regenerable. Nothing else applies those rules.
 //
@@ -153,7 +162,7 @@ func (o *Outputs) findNewHookDirectories(changes List) map[string]bool {
 	return isNew
 }
 
-// describesSavedOutputs reports whether recordPath is a record of tsc whose output directory is not regenerable. tsc would trust an older one.
+// describesSavedOutputs reports whether recordPath is a record of tsc with an output that is not regenerable. tsc would trust an older one.
 func (o *Outputs) describesSavedOutputs(recordPath string) bool {
 	isSaved, isKnown := o.isSavedRecord[recordPath]
 	if isKnown || path.Ext(recordPath) != ".tsbuildinfo" {
@@ -162,13 +171,32 @@ func (o *Outputs) describesSavedOutputs(recordPath string) bool {
 	if record := o.own.Get(recordPath); record.Kind == manifest.File && record.Size <= maxBuildRecordBytes {
 		content, err := o.sources[1].ReadFile(o.ctx, record)
 		o.recordError(err)
-		if match := outputDirectoryPattern.Get().FindSubmatch(content); match != nil {
-			directory := o.own.Get(path.Join(path.Dir(recordPath), string(match[1])))
-			isSaved = directory.Kind == manifest.Directory && o.classifyPath(directory.Path, true).root == ""
-		}
+		isSaved = slices.ContainsFunc(listRecordedOutputs(content), func(relativePath string) bool {
+			output := o.own.Get(path.Join(path.Dir(recordPath), relativePath))
+			return output.Exists() && o.classifyPath(output.Path, output.Kind == manifest.Directory).root == ""
+		})
 	}
 	o.isSavedRecord[recordPath] = isSaved
 	return isSaved
+}
+
+// listRecordedOutputs returns the paths, relative to a .tsbuildinfo file with content, at which tsc may have written.
+func listRecordedOutputs(content []byte) (paths []string) {
+	emitsBesideInputs := true
+	for _, match := range outputOptionPattern.Get().FindAllSubmatch(content, -1) {
+		paths, emitsBesideInputs = append(paths, string(match[1])), emitsBesideInputs && bytes.HasPrefix(match[0], []byte(`"declarationDir"`))
+	}
+	if !emitsBesideInputs {
+		return paths
+	}
+	for _, match := range inputStemPattern.Get().FindAllSubmatch(content, -1) {
+		if stem := string(match[1]); !strings.HasSuffix(stem, ".d") && !pathrules.IsInPackageDirectory(stem) {
+			for _, extension := range emittedExtensions {
+				paths = append(paths, stem+extension)
+			}
+		}
+	}
+	return paths
 }
 
 func (o *Outputs) getClass(entry manifest.Entry) outputClass {
