@@ -25,6 +25,8 @@ type Baseline struct {
 	Moves []*pb.Move
 	// GetID returns the identity of the file or directory from which the entry of Tree at path was saved.
 	GetID func(path string) snapshot.DirectoryID
+	// IsForCheckpoint says that a merge may select any paths later, when the inodes are gone.
+	IsForCheckpoint bool
 }
 
 // Moves are the recorded moves of a baseline's files and symbolic links, sorted by source. An empty source or target is unknown.
@@ -90,19 +92,30 @@ func FindMoves(ctx context.Context, baseline Baseline, capture *snapshot.Capture
 	moves = baseline.removeMissingTargets(capture, append(moves, baseline.findRenamedInodes(capture, untracedSources)...))
 	moves = slices.DeleteFunc(moves, func(move renames.Move) bool { return move.Target == "" && move.Source != "" && isOutput(move.Source) })
 	// The record also has the renames of a directory or whiteout at a source. Only a later file that still exists has overwritten it.
-	hasLaterFile := map[string]bool{}
-	for _, move := range moves {
-		if move.Target != "" && !move.IsOverwritten {
-			hasLaterFile[move.Source] = true
-		}
-	}
+	hasLaterFile := moves.findTracedSources()
 	for index, move := range moves {
 		moves[index].IsOverwritten = move.IsOverwritten && hasLaterFile[move.Source]
 		if move.Target == "" && !baseline.Outputs.rules.HasOmittingRules() {
 			moves[index] = renames.Move{} // No refusal will name the source, so one entry stands for all.
 		}
 	}
-	copies, err := baseline.findCopies(ctx, capture, hasLaterFile)
+	return AddCopies(ctx, baseline, capture, moves)
+}
+
+// findTracedSources returns the sources that have a target, and that no later file has overwritten.
+func (m Moves) findTracedSources() map[string]bool {
+	isTraced := map[string]bool{}
+	for _, move := range m {
+		if move.Target != "" && !move.IsOverwritten {
+			isTraced[move.Source] = true
+		}
+	}
+	return isTraced
+}
+
+// AddCopies returns moves with the copies of the deleted sources that have no target. Those depend on the selection of capture.
+func AddCopies(ctx context.Context, baseline Baseline, capture *snapshot.Capture, moves Moves) (Moves, error) {
+	copies, err := baseline.findCopies(ctx, capture, moves.findTracedSources())
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +184,7 @@ func (b Baseline) findRenamedInodes(capture *snapshot.Capture, sources []string)
 	})
 	hasSource := slices.ContainsFunc(sources, func(source string) bool { return !b.isOutput(source) })
 	for before, after := range manifest.Diff(b.Tree, capture.Tree) {
-		if after.Kind != manifest.File || IsSelected(capture, after.Path) && !b.Outputs.IsRegenerable(after) {
+		if after.Kind != manifest.File || !b.IsForCheckpoint && IsSelected(capture, after.Path) && !b.Outputs.IsRegenerable(after) {
 			continue
 		}
 		origin, sourcesByID := capture.FindFileOrigin(after.Path), getSourcesByID()

@@ -176,7 +176,9 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 			l.getSavedMessage(savedPaths, c.After.Path).ChangeSetId = resumedGroups.GetIds()[0]
 		}
 	}
-	moves, err := findMoves(ctx, l, capture, l.outputs)
+	baseline := l.newBaseline(l.outputs)
+	baseline.IsForCheckpoint = true
+	moves, err := changeset.FindMoves(ctx, baseline, capture)
 	if err != nil {
 		return nil, err
 	}

@@ -28,16 +28,24 @@ const reasonUntracedMove = "regenerable files would be omitted, and the executor
 
 // findMoves returns the moves in capture, a capture of the mount of l, that matter for outputs.
 func findMoves(ctx context.Context, l *CommitState, capture *snapshot.Capture, outputs *changeset.Outputs) (changeset.Moves, error) {
-	if l.proposal != nil && l.proposal.forkMerge == nil { // A fork has no record of renames, so any of its deletions may be a move.
-		return changeset.ParseMoves(l.state.GetMoves()), nil // The checkpoint has found them.
+	if l.proposal == nil || l.proposal.forkMerge != nil { // A fork has no record of renames, so any of its deletions may be a move.
+		return changeset.FindMoves(ctx, l.newBaseline(outputs), capture)
 	}
+	moves := changeset.ParseMoves(l.state.GetMoves()) // The checkpoint has found them, for a commit of all paths.
+	if capture.Selection == nil {
+		return moves, nil
+	}
+	return changeset.AddCopies(ctx, l.newBaseline(outputs), capture, moves)
+}
+
+func (l *CommitState) newBaseline(outputs *changeset.Outputs) changeset.Baseline {
 	baseline := changeset.Baseline{Tree: l.savedTree, Outputs: outputs, Moves: slices.Clip(l.state.GetMoves()), GetID: l.getSavedDirectoryID}
 	for path, saved := range l.saved {
 		if saved.isMoveTarget {
 			baseline.Moves = append(baseline.Moves, &pb.Move{Target: []byte(path)})
 		}
 	}
-	return changeset.FindMoves(ctx, baseline, capture)
+	return baseline
 }
 
 // storeMoves replaces the stored moves of l.
