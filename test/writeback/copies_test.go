@@ -153,3 +153,46 @@ func TestEachCopyInAnExcludedTreeIsFound(t *testing.T) {
 		r.commit(options)
 	})
 }
+
+func TestCommitOfOnlyTheSourceOfAnEditedMoveIsRefusedInTheNextMount(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, isResumed := range []bool{false, true} {
+			w := newWorkspace(t, cluster, "mkdir d; echo 1 > d/a")
+			r := w.mount(0, "mv d/a moved; echo 2 >> moved")
+			if w.change("echo 3 > other"); isResumed {
+				r = w.migrate(r)
+			} else {
+				r.rebase(client.RebaseOptions{})
+			}
+			require.Contains(t, r.failCommit(client.CommitOptions{Paths: []string{"d"}}, client.ErrInvalidArgument).Message, `--path "moved"`)
+			r.commit(plain)
+		}
+	})
+}
+
+func TestDirectoryThatIsOnlyNamedAsARepositoryHasSources(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, script := range []string{"mkdir build; cp project.git/r build; rm project.git/r", "mkdir -p build/x.git; cp r build/x.git; rm r"} {
+			w := newWorkspace(t, cluster, "mkdir project.git; seq 3 > project.git/r; seq 4 > r").setRules(moveRules)
+			r := w.mount(0, script)
+			w.change("echo 1 > other")
+			r.commit(plain)
+			require.Equal(t, "2\n", runShell(t, w.mount(0, "").Path, "find . -name r | wc -l"), script)
+		}
+	})
+}
+
+func TestFileThatBothSidesReplacedByAnotherKindConflicts(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, replacement := range []string{"ln -s new old", "mkdir old"} {
+			for _, upstreamTarget := range []string{"new", "other"} {
+				w := newWorkspace(t, cluster, "seq 3 > old")
+				r := w.mount(0, "mv old new; "+replacement+"; echo own >> new")
+				w.change("sed /2/d old > " + upstreamTarget + "; rm old; " + replacement)
+				require.Contains(t, listConflictPaths(r.failCommit(union, client.ErrConflict)), "old", replacement)
+				require.Contains(t, listConflictPaths(r.failRebase(client.RebaseOptions{Merge: client.MergeUnion})), "old", replacement)
+				r.rebase(client.RebaseOptions{Merge: client.MergeUnion, Theirs: []string{"old"}})
+			}
+		}
+	})
+}

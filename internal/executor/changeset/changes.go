@@ -113,7 +113,8 @@ func IsBelowAny(path string, directories map[string]bool) bool {
 	return false
 }
 
-// IsDeletedOnBothSides reports whether c deletes a file or symbolic link, and upstream, the head's entry, is absent too.
+// IsDeletedOnBothSides reports whether c removes a file or symbolic link, and upstream, the head's entry, lacks it too.
+// An entry of another kind may have taken its path.
 func (c Change) IsDeletedOnBothSides(upstream manifest.Entry) bool {
-	return c.Before.Exists() && c.Before.Kind != manifest.Directory && !c.After.Exists() && !upstream.Exists()
+	return isFileOrLink(c.Before) && c.After.Kind != c.Before.Kind && upstream.Kind != c.Before.Kind
 }

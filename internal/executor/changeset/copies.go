@@ -93,7 +93,7 @@ func (b Baseline) findCopies(ctx context.Context, capture *snapshot.Capture, has
 		}
 	}
 	hasNoCopy := func(file manifest.Entry) bool {
-		return pathrules.IsInPackageDirectory(file.Path) || IsInGitDirectory(file.Path)
+		return pathrules.IsInPackageDirectory(file.Path) || b.Outputs.IsInRepository(file.Path)
 	}
 	for _, file := range slices.DeleteFunc(candidates, hasNoCopy) {
 		for _, source := range sources.listOriginals(file) {

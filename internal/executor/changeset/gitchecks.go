@@ -34,7 +34,7 @@ func CheckGitChanges(ctx context.Context, input CheckoutInput, isReplaced func(d
 	for _, listed := range input.Changes {
 		path := listed.GetPath()
 		isShared := isWithinShared(path)
-		if !isShared && !checksSelection || input.isIncluded(path) || IsInGitDirectory(path) {
+		if !isShared && !checksSelection || input.isIncluded(path) || input.Outputs.IsInRepository(path) {
 			continue
 		}
 		parent, _ := manifest.SplitPath(path)

@@ -25,8 +25,8 @@ type Baseline struct {
 	Moves []*pb.Move
 	// GetID returns the identity of the file or directory from which the entry of Tree at path was saved.
 	GetID func(path string) snapshot.DirectoryID
-	// IsForCheckpoint says that a merge may select any paths later, when the inodes are gone.
-	IsForCheckpoint bool
+	// OutlivesInodes says that the moves are stored for a rebased or resumed mount, or a merge. That may select any paths, and has other inodes.
+	OutlivesInodes bool
 }
 
 // Moves are the recorded moves of a baseline's files and symbolic links, sorted by source. An empty source or target is unknown.
@@ -184,7 +184,7 @@ func (b Baseline) findRenamedInodes(capture *snapshot.Capture, sources []string)
 	})
 	hasSource := slices.ContainsFunc(sources, func(source string) bool { return !b.isOutput(source) })
 	for before, after := range manifest.Diff(b.Tree, capture.Tree) {
-		if after.Kind != manifest.File || !b.IsForCheckpoint && IsSelected(capture, after.Path) && !b.Outputs.IsRegenerable(after) {
+		if after.Kind != manifest.File || !b.OutlivesInodes && IsSelected(capture, after.Path) && !b.Outputs.IsRegenerable(after) {
 			continue
 		}
 		origin, sourcesByID := capture.FindFileOrigin(after.Path), getSourcesByID()

@@ -99,7 +99,7 @@ func CheckMoveTargets(input TargetInput) (dependencies []string, _ error) {
 
 // checkPrivateOutputs refuses a commit that skips the outputs of a private checkout, if one of deletedPaths may have moved to any of them.
 func (input TargetInput) checkPrivateOutputs(deletedPaths []string) error {
-	deletedPaths = slices.DeleteFunc(deletedPaths, IsInGitDirectory)
+	deletedPaths = slices.DeleteFunc(deletedPaths, input.Outputs.IsInRepository)
 	if len(deletedPaths) == 0 || !input.Moves.HasUnknownTarget() {
 		return nil
 	}

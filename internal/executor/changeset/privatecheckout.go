@@ -410,7 +410,7 @@ func (c *checkoutPlan) skipOutputs() error {
 	if err != nil {
 		return err
 	}
-	isSaved := func(path string) bool { return c.reasons[path] == "" && !IsInGitDirectory(path) }
+	isSaved := func(path string) bool { return c.reasons[path] == "" && !c.Outputs.IsInRepository(path) }
 	hasSavedDeletion := slices.ContainsFunc(c.Changes.ListDeletedPaths(), isSaved)
 	moves = slices.DeleteFunc(slices.Clone(moves), func(move renames.Move) bool { return !isSaved(move.Source) || move.Target == "" && !hasSavedDeletion })
 	optional := FindOptionalChanges(OptionalInput{Outputs: c.Outputs, Changes: c.Changes, Moves: moves, Selection: c.Selection, Included: c.Included})

@@ -114,7 +114,21 @@ func (o *Outputs) IsRegenerableChange(c Change) bool {
 
 // IsSource reports whether entry is a file or symbolic link that neither a tool nor Git's own merge protects from a loss.
 func (o *Outputs) IsSource(entry manifest.Entry) bool {
-	return isFileOrLink(entry) && !IsInGitDirectory(entry.Path) && !o.IsRegenerable(entry)
+	return isFileOrLink(entry) && !o.IsInRepository(entry.Path) && !o.IsRegenerable(entry)
+}
+
+// IsInRepository is IsInGitDirectory with a proof: a directory with another name than .git must have the files of a repository.
+func (o *Outputs) IsInRepository(target string) bool {
+	if !IsInGitDirectory(target) {
+		return false
+	}
+	for directory := range manifest.Ancestors(target) {
+		if path.Base(directory) == ".git" ||
+			strings.HasSuffix(directory, ".git") && (pathrules.IsGitDirectory(o.saved, directory) || pathrules.IsGitDirectory(o.own, directory)) {
+			return true
+		}
+	}
+	return false
 }
 
 // IsPartlySavable reports whether a commit may save the regenerable file at path although it omits other outputs. The tools that write

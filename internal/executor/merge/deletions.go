@@ -23,7 +23,7 @@ func (m *Merger) ResolveDeletions(ctx context.Context, decision pb.Deletions, mo
 	}
 	// isContent reports whether entry, which either side has, is more than an output, and is not protected by Git's own merge.
 	isContent := func(entry manifest.Entry) bool {
-		return hasContent(entry) && !changeset.IsInGitDirectory(entry.Path) &&
+		return hasContent(entry) && !m.Optional.IsInRepository(entry.Path) &&
 			(!m.Optional.IsRegenerable(entry) || m.Optional.IsRequired(entry.Path) || isRequiredUpstream[entry.Path])
 	}
 	if m.hasChoices {

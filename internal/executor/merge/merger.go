@@ -79,13 +79,14 @@ func (m *Merger) MergeChange(ctx context.Context, c changeset.Change) error {
 	if c.Group == nil && c.IsDeletedOnBothSides(upstream) {
 		m.isDeletedTwice[path] = true
 	}
+	isSourceDeletedTwice := m.isDeletedTwice[path] && !m.Optional.IsRegenerable(c.Before)
 	switch choice := m.GetChoice(path); {
-	case choice == Ours, c.After.Kind == manifest.Directory && c.After.HasSameContent(upstream):
+	case choice == Ours, c.After.Kind == manifest.Directory && c.After.HasSameContent(upstream) && !isSourceDeletedTwice:
 	case choice == Theirs:
 		delete(m.Entries, path)
 	case c.Group != nil:
 		m.Unresolved[path] = ReasonAtomic
-	case c.IsDeletedOnBothSides(upstream) && !m.Optional.IsRegenerable(c.Before):
+	case isSourceDeletedTwice:
 		m.Unresolved[path] = reasonDeletedTwice
 	case m.Rules.GetMergeMode(path, m.mode) == pathrules.MergeNone && !m.isRegenerable(path):
 		m.Unresolved[path] = m.explainMergeNone(path)

@@ -176,9 +176,7 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 			l.getSavedMessage(savedPaths, c.After.Path).ChangeSetId = resumedGroups.GetIds()[0]
 		}
 	}
-	baseline := l.newBaseline(l.outputs)
-	baseline.IsForCheckpoint = true
-	moves, err := changeset.FindMoves(ctx, baseline, capture)
+	moves, err := l.findStoredMoves(ctx, capture, l.outputs)
 	if err != nil {
 		return nil, err
 	}

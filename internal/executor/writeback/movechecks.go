@@ -38,6 +38,13 @@ func findMoves(ctx context.Context, l *CommitState, capture *snapshot.Capture, o
 	return changeset.AddCopies(ctx, l.newBaseline(outputs), capture, moves)
 }
 
+// findStoredMoves is findMoves for the mount that takes over the changes of capture.
+func (l *CommitState) findStoredMoves(ctx context.Context, capture *snapshot.Capture, outputs *changeset.Outputs) (changeset.Moves, error) {
+	baseline := l.newBaseline(outputs)
+	baseline.OutlivesInodes = true
+	return changeset.FindMoves(ctx, baseline, capture)
+}
+
 func (l *CommitState) newBaseline(outputs *changeset.Outputs) changeset.Baseline {
 	baseline := changeset.Baseline{Tree: l.savedTree, Outputs: outputs, Moves: slices.Clip(l.state.GetMoves()), GetID: l.getSavedDirectoryID}
 	for path, saved := range l.saved {

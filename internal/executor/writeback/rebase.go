@@ -58,7 +58,7 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 	if err := l.repairRebasedChunks(ctx, capture, next); err != nil {
 		return nil, err
 	}
-	moves, err := findMoves(ctx, l, capture, l.newOutputs(ctx, capture, next.rules))
+	moves, err := l.findStoredMoves(ctx, capture, l.newOutputs(ctx, capture, next.rules))
 	if err != nil {
 		return nil, err
 	}

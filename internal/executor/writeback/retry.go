@@ -259,7 +259,7 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 	if l.capture.Selection != nil {
 		for before, after := range manifest.Diff(l.savedTree, l.capture.Tree) {
 			// A merged file may be a move whose source is not selected.
-			l.needsTree = l.needsTree || before.Kind == manifest.File && !after.Exists() && !changeset.IsSelected(l.capture, after.Path) &&
+			l.needsTree = l.needsTree || before.Kind == manifest.File && after.Kind != manifest.File && !changeset.IsSelected(l.capture, after.Path) &&
 				!l.outputs.IsRegenerable(before)
 		}
 	}
