@@ -7,7 +7,8 @@
 - **Cause:** These are gaps of [the fix for rotated files](choice-drops-a-rotated-file.md). `indexDroppedLines` reads only the first chunk of a dropped file, and does not decode it.
 - **Fix:** The search indexes the chunks of a dropped file that neither its saved version nor the result has, up to 16. Dropped content that it cannot compare counts as having every line:
   what is no text, and what exceeds a bound. An overwritten file that lost most of its lines then needs `--deletions`. So does an emptied file beside any dropped one, as a deleted file does.
+- **Second fix:** Another tester lost a log that the other side had appended to, so that it was merged, and one that was split into several dropped files. Any file whose overwrite the result has now counts, and the dropped lines are summed over all files.
 - **Rejected:** Decoding the dropped file. It would cover a list of formats, and the next one would be a loss again.
 - **Not covered:** A log that was re-encoded as other text, and has new lines since. It cannot be told from two edits.
 - **Cost:** A choice that drops a binary file, such as a database, needs `--deletions keep` if that side also rewrote most of another file. The rebase then reads the first chunk of both versions of each file that this side overwrote.
-- **Test:** `TestRotationIsFoundInAnyDroppedFile` in `internal/executor/merge`, and `TestChoicesDropNoContentThatBothSidesHave` in `test/writeback`.
+- **Test:** `TestRotationIsFoundInAnyDroppedFile` in `internal/executor/merge`, and `TestChoicesDropNoContentThatBothSidesHave` and `TestChoiceDropsNoArchivedLinesOfALog` in `test/writeback`.

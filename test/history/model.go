@@ -156,8 +156,8 @@ func (m *model) compareContent(p proposal, head uint64) string {
 	for changedPath, own := range p.delta {
 		switch upstream := headContent[changedPath]; {
 		case upstream.HasSameContent(own[0]), p.IsUnion && changedPath == JournalPath:
-		case upstream.HasSameContent(own[1]) && upstream.Mode.IsDir():
-			// Both sides have the same directory. Other equal changes conflict: two increments are not one.
+		case upstream.HasSameContent(own[1]) && upstream.Mode.IsDir() && (!own[0].Exists() || own[0].Mode.IsDir()):
+			// Both sides have the same directory, and deleted no file for it. Other equal changes conflict: two increments are not one.
 		default:
 			return "upstream changed " + changedPath
 		}

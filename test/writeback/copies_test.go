@@ -125,6 +125,28 @@ func TestChoicesDropNoContentThatBothSidesHave(t *testing.T) {
 	})
 }
 
+func TestChoiceDropsNoArchivedLinesOfALog(t *testing.T) {
+	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		const trim, edit = "head -n 90 log >> old/a; sed -i 1,90d log", "echo new | tee -a log >> old/a"
+		for _, c := range []struct {
+			own, upstream string
+			options       client.RebaseOptions
+		}{
+			{trim, edit, client.RebaseOptions{Theirs: []string{"old"}, Merge: client.MergeText}},
+			{edit, trim, client.RebaseOptions{Ours: []string{"old"}, Merge: client.MergeText}},
+			{trim, edit, client.RebaseOptions{Theirs: []string{"old"}, Ours: []string{"log"}}},
+			{"split -l 30 log old/; echo new > log", "rm -r old", client.RebaseOptions{Theirs: []string{"old"}}},
+		} {
+			w := newWorkspace(t, cluster, "mkdir old; : > old/a; seq 100 > log")
+			r := w.mount(0, c.own)
+			w.change(c.upstream)
+			require.Equal(t, []string{"log"}, listConflictPaths(r.failRebase(c.options)), "%+v", c)
+			c.options.Deletions = client.DeletionsKeep
+			r.rebase(c.options)
+		}
+	})
+}
+
 func TestChoiceBesideEditsNeedsNoDeletions(t *testing.T) {
 	runOnSharedClusters(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, scripts := range [][2]string{
@@ -195,4 +217,12 @@ func TestFileThatBothSidesReplacedByAnotherKindConflicts(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestLinkThatBothSidesReplacedByAFileConflicts(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t, testcluster.GetShared(t, testcluster.Copy), "seq 3 > file; ln -s file link")
+	r := w.mount(0, "sed -i 1iown link")
+	w.change("sed -i /2/d link")
+	require.Equal(t, []string{"link"}, listConflictPaths(r.failCommit(union, client.ErrConflict)))
 }

@@ -117,8 +117,7 @@ func (m *Merger) resolveDroppedSides(ctx context.Context, decision pb.Deletions,
 			_, isMerged := m.Merged[path]
 			if !isMerged && getContentKey(after) != getContentKey(before) && !result.Get(path).HasSameContent(after) && isLost(after) {
 				droppedPath, search.droppedPaths = path, append(search.droppedPaths, path)
-			} else if after.Kind == manifest.File && before.Kind == manifest.File && !slices.Equal(before.Chunks, after.Chunks) &&
-				before.HasSameContent(other.Get(path)) && result.Get(path).HasSameContent(after) && isLost(before) {
+			} else if isOverwritten(before, after, other.Get(path)) && (isMerged || result.Get(path).HasSameContent(after)) && isLost(before) {
 				search.overwrittenPaths = append(search.overwrittenPaths, path)
 			}
 			if after.Kind != before.Kind && result.Get(path).Kind != before.Kind && before.HasSameContent(other.Get(path)) && isLost(before) {
@@ -144,6 +143,12 @@ func (m *Merger) resolveDroppedSides(ctx context.Context, decision pb.Deletions,
 		}
 	}
 	return nil
+}
+
+// isOverwritten reports whether one side changed the file before to after, and the other side has another file there.
+func isOverwritten(before, after, other manifest.Entry) bool {
+	areFiles := before.Kind == manifest.File && after.Kind == manifest.File && other.Kind == manifest.File
+	return areFiles && !slices.Equal(before.Chunks, after.Chunks) && !slices.Equal(other.Chunks, after.Chunks)
 }
 
 // restoreFile gives the result the entry of tree at path with its directories, and reports whether no other entry is in the way.

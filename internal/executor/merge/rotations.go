@@ -23,7 +23,7 @@ type rotationSearch struct {
 	saved, side, other fileVersion
 	// getResult returns the entry that the result has in place of a dropped one.
 	getResult func(path string) manifest.Entry
-	// overwrittenPaths are the files that only this side has changed, and whose saved content the result lacks.
+	// overwrittenPaths are the files whose change by this side the result has, and whose saved content it lacks.
 	droppedPaths, overwrittenPaths []string
 }
 
@@ -124,7 +124,7 @@ func (s rotationSearch) findTarget(ctx context.Context, path string, dropped dro
 	source, replacement := s.saved.Get(path), s.side.Get(path)
 	if replacement.Size == 0 {
 		return cmp.Or(dropped.opaquePath, s.droppedPaths[0]), nil
-	} else if source.Chunks[0] == replacement.Chunks[0] || dropped.opaquePath == "" && min(source.Size, chunk.MaxSize) >= int64(2*dropped.maxByteCount) {
+	} else if source.Chunks[0] == replacement.Chunks[0] || dropped.opaquePath == "" && min(source.Size, chunk.MaxSize) >= int64(2*dropped.byteCount) {
 		return "", nil
 	}
 	savedContent, _, err := s.saved.readChunks(ctx, path, 1)
@@ -143,9 +143,8 @@ func (s rotationSearch) findTarget(ctx context.Context, path string, dropped dro
 
 // droppedLines are the lines that a side has added to the dropped files, and that the result lacks.
 type droppedLines struct {
-	lines lineIndex
-	// maxByteCount is their largest size in one file.
-	maxByteCount int
+	lines     lineIndex
+	byteCount int
 	// opaquePath is a dropped file that may have any other lines, or empty.
 	opaquePath string
 }
@@ -164,15 +163,15 @@ func (s rotationSearch) indexDroppedLines(ctx context.Context) (droppedLines, er
 		if err := cmp.Or(sideErr, savedErr, resultErr); err != nil {
 			return droppedLines{}, err
 		}
-		otherLines, byteCount := indexLines(savedContent, resultContent), 0
+		otherLines := indexLines(savedContent, resultContent)
 		for line := range bytes.Lines(content) {
 			if isComplete = isComplete && len(dropped.lines) < maxDroppedLineCount; !isComplete {
 				break
 			} else if _, isOther := otherLines[hashLine(line)]; !isOther {
-				dropped.lines[hashLine(line)], byteCount, isComplete = index, byteCount+len(line), isText(line)
+				dropped.lines[hashLine(line)], dropped.byteCount, isComplete = index, dropped.byteCount+len(line), isText(line)
 			}
 		}
-		if dropped.maxByteCount = max(dropped.maxByteCount, byteCount); !isComplete {
+		if !isComplete {
 			dropped.opaquePath = path
 			break
 		}
