@@ -7,6 +7,7 @@
 - **Cause:** No rename and no equal content connect the two files, so this is what a build beside a deletion looks like.
 - **Fix:** An archive that contains a deleted source is its copy, for [the check of targets](../move-targets.md#archives), which has the other options and the cost.
 - **Still open:** An edited or re-encoded copy, and an archive that has another name and is not decoded.
+  `commit --path` has the same limit. Without path rules there is no record of renames, so an edited file that got a new inode, as from a rebase or `sed -i`, and is then moved, counts as such a copy. The mount keeps it.
 - **Test:** `TestArchiveOfADeletedSourceIsSavedOrRefused` in `test/writeback`, and `archives_test.go` in `internal/executor/changeset`. `TestFileThatWasConvertedIntoAnOutputIsLost` in `test/knownbugs` is an expected failure, with `base64`.
 
 ## No rule covers every conversion

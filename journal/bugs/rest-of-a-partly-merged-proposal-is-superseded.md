@@ -10,7 +10,6 @@
 - **Second fix:** A tester showed that the first version ignored directories. A later merge with `--merge` created a directory again that another commit had moved away, or repeated a directory's deletion.
   The new directories above the merged paths now count as saved, and a selected directory counts as a file does.
 - **Rejected:** A record in storage for each path, which needs a new format. Accepting every partial merge as `--accept-superseded` does would save the work of a copy that renamed it twice.
-- **Not covered:** A merge without `--path` after a partial one, and the loser of two concurrent partial merges, are `superseded`. A repeat of the latter succeeds. So is each merge after one that saved only a time.
-  A later merge conflicts with the first if the run read a merged file, replaced their common directory, or needs a text merge beside a merged deletion. Each refuses, and loses nothing.
+- **Not covered:** A merge without `--path` after a partial one, and the loser of two concurrent partial merges, are `superseded`. A repeat of the latter succeeds. [Other refusals remain.](partial-merges-conflict-with-each-other.md)
 - **Cost:** A partial merge makes one read for each 1,024 changes of the checkpoint, and two at least.
 - **Test:** `TestPartialMergesOfAProposalAreOneCopy` and `TestLaterPartialMergeUndoesNoChangeOfADirectory` in `test/writeback`.

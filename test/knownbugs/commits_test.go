@@ -91,6 +91,21 @@ func TestTooManyReplacedDirectoriesInTheRootRefuseACommit(t *testing.T) {
 	f.commitMount(directory)
 }
 
+func TestPartialMergesOfAReplacedDirectoryConflict(t *testing.T) {
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
+	f.createWorkspace("ws", map[string]string{"d/a": "1", "d/b": "1"})
+	directory := f.mountWorkspace("ws")
+	testcluster.RunTool(t, "sh", "-ec", `cd "$0"; mkdir new; echo 2 | tee new/a new/b; rm -r d; mv new d`, directory)
+	proposal, err := f.client.Checkpoint(t.Context(), directory, client.CheckpointOptions{Propose: true})
+	require.NoError(t, err)
+	mergePath := func(path string) error {
+		_, err := f.client.Merge(t.Context(), "ws", client.MergeOptions{Checkpoint: proposal.ID, Commit: client.CommitOptions{Paths: []string{path}}})
+		return err
+	}
+	require.NoError(t, mergePath("d/a"))
+	expectedfailure.Run(t, "partial-merges-conflict-with-each-other", `^other commits changed`, func() error { return mergePath("d/b") })
+}
+
 func TestTouchedFileWithTheContentOfADeletedOneConflicts(t *testing.T) {
 	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
 	f.createWorkspace("ws", map[string]string{"own/note": "equal", "other/note": "equal"})
