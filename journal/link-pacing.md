@@ -90,3 +90,24 @@ The same bytes in files of 400 kB, which exceed the inline limit, caused no back
 - **Its duration.** The packs end the backlog at once. With a fixed 30 s, each end let a burst of inline commits in, with gaps of 1 to 7 s. It now lasts until the pacer has had no pause for 5 s.
 - **Commits that began before** have a budget of 256 KiB in the log for each namespace, in place of 2 MiB. Its gain was not measured by itself.
 - **The uploads.** Without a bound, the backlog of commits became hundreds of connections, and each node's queue dropped over 2,000 packets a second.
+
+## The receiver admits uploads
+
+Four uploads for each executor are still 120 for 30 executors. The pacer delayed only the reads of a body, and by then its first 200 kB had crossed the link.
+
+| option | verdict |
+| --- | --- |
+| Fewer upload slots while the link is congested | A stalled sender would hold one for 10 s, and the first burst comes before any signal. Rejected on paper. |
+| A signal to the executors | It too comes after the first burst. Rejected on paper. |
+| **`Expect: 100-continue` above 16 KiB, and the pacer charges the first 256 KiB before the first read** | Chosen. It costs each such upload a round trip. |
+
+An executor also takes the log for congested until 5 s after the first response that says otherwise, because a new leader has seen no backlog. The two changes were measured only together.
+
+Three storage nodes behind routers, 30 real executors, and about twice the capacity for 35 s. The builds ran alternately on an idle 32-core machine, with 8 cores for each row.
+
+| file; link | saved runs, before | after | longest gap of another namespace in s, before | after | new terms, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200 kB; 50 Mbit/s | 437, 1,012, 985 | 1,062, 1,111, 1,223 | 10.9, 3.9, 6.0 | 0.6, 0.8, 0.4 | 0, 0, 0 | 0, 0, 0 |
+| the same, leader killed | 678, 746, 509 | 797, 828, 1,014 | 7.5, 7.9, 7.2 | 3.6, 3.6, 1.1 | 3, 3, 6 | 3, 3, 3 |
+| 400 kB, never inline | 176, 155, 145 | 365, 421, 380 | 13.1, 17.7, 17.9 | 0.4, 0.3, 0.3 | 1, 2, 5 | 0, 0, 0 |
+| 50 kB; 25 Mbit/s | 1,292, 1,350, 1,732 | 2,069, 1,802, 2,185 | 7.6, 3.4, 8.0 | 3.3, 3.4, 0.8 | 1, 1, 2 | 1, 1, 0 |

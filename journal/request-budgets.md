@@ -90,7 +90,10 @@ The budgets sum to over twice the limit, a call above its budget ran alone whate
 - **Thresholds rise towards the commit.** With one threshold, the captures that wait for their commits would fill it, and no commit could start.
 - **A capture that lacks memory drops what it has,** and tries again, one at a time. Waiting with half a tree would deadlock, and would hold one of the 32 slots that small commits need.
 - **The estimates are the least that the work takes,** so that nothing is rejected which fitted before. The budgets keep their higher ones, since they only make work wait.
-- **Watches** of one generation share its decoded changes. Charging each watch, as for a listing, would have made each read them from the leader by itself. Only the encoding is reserved for each.
+- **Watches** of one generation share its decoded changes. Charging each watch, as for a listing, would have made each read them from the leader by itself. Only the encoding is charged to each, in a budget of its own.
+  My first version reserved it in the heap until it was sent, and a tester's 16 stalled readers then kept every mount out.
+- **A difference that has yet to be read counts as large,** and is charged once it is known. My first version subtracted the nearest loaded manifest, and a tester's 24 unrelated forks of an empty workspace killed the executor.
+- **Mounts stop at 60%, and a copy needs room for its own scan.** With 70%, a tester's 18 copies of 80,000 files were all admitted, and none could be scanned, and so unmounted.
 - The cache retained 256 MB of unused manifests, and 128 MB of frames for peers, under any limit. They now have a quarter and an eighth of it.
 
 **A wrong guess:** that a mount takes twice its manifest, 320 bytes an entry. That is what stays. A cold mount of 400,000 small files peaks at 780, and one of 700,000 still killed the executor.
@@ -115,7 +118,7 @@ The budgets sum to over twice the limit, a call above its budget ran alone whate
 My first allowance of 2^18 was too low: four rules of 256 ordinary globs take 446,000 steps for a path of 88 bytes.
 
 The TOML library's decoder finds keys by a linear search: 1.9 s for 30,000 keys. A limit on keys would have rejected files that merge today, and an estimate of the search needs a tree of the keys.
-That tree is already the check for repeated keys, so it replaces the decoder, and a test compares the two. The ranges of numbers and dates are no longer checked, which a merge of lines cannot change.
+That tree is already the check for repeated keys, so it replaces the decoder, and a test compares the two. The decoder still checks each date: without that, a tester merged a side that had month 13.
 
 ## What is not bounded
 

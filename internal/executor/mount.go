@@ -158,6 +158,11 @@ func (s *service) openInstance(ctx context.Context, record *pb.LocalMount, open 
 	if next.commitState, err = p.Cell.GetWriter().OpenCommitState(&mountstore.Mount{ID: p.MountID, Record: record, CommitState: &pb.CommitState{}}); err == nil {
 		next.view, err = s.fetcher.OpenView(ctx, s.addViewOptions(p.Request, next, record.GetOnDemand()))
 	}
+	if err == nil && next.isCopy {
+		if err = admitCopy(ctx, int64(next.view.Tree().Len())); err != nil {
+			next.view.Release()
+		}
+	}
 	if err != nil {
 		p.Close()
 		return nil, err

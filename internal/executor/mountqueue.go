@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/workspaceapi"
 	"github.com/quillfern/snapws/internal/platform/memorylimit"
 )
@@ -43,7 +44,7 @@ func (q *mountQueue) admit(ctx context.Context) (finishPinning func(), _ error) 
 	if err := ctx.Err(); err != nil {
 		return nil, newEndedError(err)
 	}
-	release, err := memorylimit.GetHeap().Reserve(ctx, memorylimit.NewWork, minMountBytes, "another mount")
+	release, err := memorylimit.GetHeap().Reserve(ctx, memorylimit.Mounting, minMountBytes, "another mount")
 	if err != nil {
 		return nil, err
 	}
@@ -78,4 +79,19 @@ func newEndedError(cause error) error {
 
 func (q *mountQueue) newBusyError() error {
 	return apierror.New(apierror.Busy, "the call ended while the executor was creating its limit of %d mounts", q.slotCount)
+}
+
+// admitCopy waits until the stat cache of a copy of entryCount entries fits in memory, beside the scan of all of them that ends the mount.
+func admitCopy(ctx context.Context, entryCount int64) error {
+	const retainedBytesPerEntry = 256
+	if entryCount < snapshot.NodesPerMemoryCheck {
+		return nil
+	}
+	heap := memorylimit.GetHeap()
+	release, err := heap.Reserve(ctx, memorylimit.NewWork, entryCount*(retainedBytesPerEntry+snapshot.MinBytesPerNode), "a copy of the workspace")
+	if err == nil {
+		heap.Announce(entryCount * retainedBytesPerEntry) // It ends by itself.
+		release()
+	}
+	return err
 }

@@ -22,7 +22,7 @@ func (s *service) ReadManifest(ctx context.Context, request *pb.ReadManifestRequ
 	if err := s.replica.waitForRead(ctx, request.GetMinIndex()); err != nil {
 		return err
 	}
-	var weight int64 // A difference takes no slot.
+	var weight int64 // A difference is read in slices instead.
 	var slot streamSlot
 	defer slot.release()
 	if request.GetFromGeneration() == 0 {
@@ -39,10 +39,14 @@ func (s *service) ReadManifest(ctx context.Context, request *pb.ReadManifestRequ
 	sent := make(chan error, 1)
 	sent <- nil
 	err := s.replica.ReadState(func(view *state.View) error {
+		releaseScanSlot := func() {}
 		if request.GetFromGeneration() != 0 {
 			view.UseDeltaCache(s.deltaCache)
+			releaseScanSlot = sliceReads(ctx, getScanSlots(), view)
 		}
+		defer releaseScanSlot()
 		return view.ReadManifest(request, func(page *pb.ManifestPage) (err error) {
+			releaseScanSlot()
 			select {
 			case err = <-sent:
 			case <-time.After(slowPageDelay):

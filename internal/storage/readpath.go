@@ -22,6 +22,11 @@ func (s *service) ReadPath(ctx context.Context, request *pb.ReadPathRequest, str
 		}
 	}
 	return s.replica.ReadState(func(view *state.View) error {
-		return view.ReadPath(request, func(page *pb.ReadPathResponse) error { return sendPage(ctx, &slot, stream, page) })
+		releaseScanSlot := sliceReads(ctx, getScanSlots(), view)
+		defer releaseScanSlot()
+		return view.ReadPath(request, func(page *pb.ReadPathResponse) error {
+			releaseScanSlot()
+			return sendPage(ctx, &slot, stream, page)
+		})
 	})
 }

@@ -67,6 +67,7 @@ type service struct {
 	manifestParts       *partCache
 	requestBudgets      requestBudgets
 	cellScanSlots       *keyedsemaphore.Shared
+	changePageSlots     *keyedsemaphore.Shared
 	commitsInLog        commitsInLog
 	deltaCache          *state.DeltaCache
 	admission           *admission.Controller
@@ -90,7 +91,7 @@ func newService(config Config, self *identity.Identity, local *replica, packs *p
 		reservations: reservation.NewQueue(), contention: newContentionTable(), instances: newInstanceTable(), manifestParts: newPartCache(),
 		manifestStreamSlots: newStreamSlots(maxManifestStreams), manifestScanSlots: semaphore.NewWeighted(maxManifestScans),
 		requestBudgets: newRequestBudgets(), cellScanSlots: keyedsemaphore.NewShared(2, 1), deltaCache: state.NewDeltaCache(),
-		admission: admission.NewController(transport.HasReadBacklog), largeCommitSlots: newLargeCommitSlots(),
+		admission: admission.NewController(transport.HasReadBacklog), largeCommitSlots: newLargeCommitSlots(), changePageSlots: keyedsemaphore.NewShared(2, 1),
 	}
 }
 
@@ -100,7 +101,7 @@ func answerRead[Request, Response any](
 	if err := r.waitForRead(ctx, minIndex); err != nil {
 		return nil, err
 	}
-	return queryState(r, func(view *state.View) (*Response, error) { return read(view, request) })
+	return scanState(ctx, r, func(view *state.View) (*Response, error) { return read(view, request) })
 }
 
 func (s *service) GetWorkspace(ctx context.Context, request *pb.GetWorkspaceRequest) (*pb.WorkspaceInfo, error) {
@@ -131,7 +132,7 @@ func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.
 	if err := s.waitForQueuedCommits(ctx, request.GetWorkspace()); err != nil {
 		return nil, err
 	}
-	return queryState(s.replica, func(view *state.View) (*pb.ReadLogResponse, error) { return view.ReadLog(request) })
+	return scanState(ctx, s.replica, func(view *state.View) (*pb.ReadLogResponse, error) { return view.ReadLog(request) })
 }
 
 func (s *service) LookupRequest(ctx context.Context, request *pb.LookupRequestRequest) (*pb.LookupRequestResponse, error) {

@@ -5,9 +5,19 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/failpoint"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	// A page of changes beyond smallChangePageLength takes up to a tenth of a second, and needs one of changePageSlots.
+	smallChangePageLength = 128
+	// maxChangePageWait is well below the timeout of a poll, so that no page is built for a caller that has left.
+	maxChangePageWait = 2 * time.Second
 )
 
 // changeNotifier wakes the polls of a workspace when a command of this leader has changed it.
@@ -74,16 +84,51 @@ func (s *service) PollChanges(ctx context.Context, request *pb.PollChangesReques
 	changed, unsubscribe := s.changes.subscribe(request.GetWorkspaceId())
 	defer unsubscribe()
 	for _, minIndex := range []uint64{1, 0} {
-		response, err := answerRead(ctx, s.replica, minIndex, request, (*state.View).ReadChanges)
+		response, err := s.readChangePage(ctx, minIndex, request)
 		if len(response.GetGenerations()) > 0 || err != nil && minIndex == 0 {
 			return response, err
 		}
 	}
 	select {
 	case <-changed:
-		return answerRead(ctx, s.replica, 1, request, (*state.View).ReadChanges)
+		return s.readChangePage(ctx, 1, request)
 	case <-time.After(storageclient.ChangePollPeriod):
 	case <-ctx.Done():
 	}
 	return &pb.PollChangesResponse{}, nil
+}
+
+// readChangePage builds large pages for one poll of a namespace at a time. The others get whole generations of a small page, or are busy.
+func (s *service) readChangePage(ctx context.Context, minIndex uint64, request *pb.PollChangesRequest) (response *pb.PollChangesResponse, err error) {
+	if err := s.replica.waitForRead(ctx, minIndex); err != nil {
+		return nil, err
+	}
+	var name string
+	isFull := len(request.GetAfterPath()) > 0 // The search for that path is not small.
+	if err := s.replica.ReadState(func(view *state.View) (err error) {
+		if !isFull {
+			response, isFull, err = view.ReadChanges(request, smallChangePageLength)
+		}
+		if isFull {
+			name, _ = view.GetWorkspaceName(request.GetWorkspaceId()) // ReadChanges reports a missing workspace.
+		}
+		return err
+	}); err != nil || !isFull {
+		return response, err
+	}
+	waitContext, cancel := context.WithTimeout(ctx, maxChangePageWait)
+	defer cancel()
+	release, err := s.changePageSlots.Acquire(waitContext, manifest.GetNamespace(name)+"/", 1)
+	if err != nil && response != nil && !response.GetIsIncomplete() {
+		return response, nil
+	} else if err != nil {
+		failpoint.Reach("storage.change-page-busy")
+		return nil, apierror.New(apierror.Busy, "other watches are reading large generations: %w", err)
+	}
+	defer release()
+	_ = failpoint.Inject(ctx, "storage.before-large-change-page", name) // A test only delays it.
+	return scanState(ctx, s.replica, func(view *state.View) (*pb.PollChangesResponse, error) {
+		response, _, err := view.ReadChanges(request, state.MaxChangePageLength)
+		return response, err
+	})
 }

@@ -46,12 +46,18 @@ func TestWorkBeyondTheMemoryLimitIsRejected(t *testing.T) {
 	_, err := executor.Client.Create(ctx, "large", client.CreateOptions{FromTar: bytes.NewReader(archive.Bytes())})
 	require.NoError(t, err)
 	cluster.Create("small", "")
+	source := cluster.NewDirectory()
+	makeDirectories(t, source, 1500)
+	cluster.Create("medium", source)
 	restartWithHeap(executor, 0)
 
 	_, err = executor.Client.Create(ctx, "copy", client.CreateOptions{FromTar: &archive})
 	require.ErrorIs(t, err, client.ErrLimitExceeded)
 	_, err = executor.Client.Mount(ctx, "large", cluster.NewPath(), client.MountOptions{})
 	require.ErrorIs(t, err, client.ErrLimitExceeded)
+	_, err = executor.Client.Mount(ctx, "medium", cluster.NewPath(), client.MountOptions{})
+	require.ErrorIs(t, err, client.ErrLimitExceeded)
+	require.ErrorContains(t, err, "a copy of the workspace")
 	require.ErrorIs(t, executor.Client.Export(ctx, "large", 0, io.Discard), client.ErrLimitExceeded)
 	for _, err = range executor.Client.Watch(ctx, "large", client.WatchOptions{After: new(uint64(0))}) {
 		break
@@ -78,7 +84,7 @@ func TestFullHeapDelaysNewMountsAndNoCommit(t *testing.T) {
 	cluster.Create("ws", "")
 	directory := cluster.Mount(executor, "ws", client.MountOptions{}).Path
 	makeDirectories(t, directory, 100)
-	restartWithHeap(executor, totalBytes*72/100)
+	restartWithHeap(executor, totalBytes*62/100)
 
 	testcluster.WaitUntil(t, "a new mount waits for memory until its deadline", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)

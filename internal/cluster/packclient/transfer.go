@@ -23,6 +23,9 @@ const (
 	// MaxSmallUploadSize separates the shard files of ordinary commits from those of imports.
 	MaxSmallUploadSize = 4 << 20
 
+	// maxUnannouncedBytes is about TCP's initial window. A larger upload waits for the node's consent, which takes a round trip.
+	maxUnannouncedBytes = 16 << 10
+
 	// The stall timeouts end a transfer that moves no bytes. An upload's includes the holder's fsync.
 	readStallTimeout   = 10 * time.Second
 	uploadStallTimeout = 30 * time.Second
@@ -64,8 +67,8 @@ func (c *Client) putShard(ctx context.Context, member *pb.Member, header pack.Sh
 		return nil, err
 	}
 	request.ContentLength = header.GetFileSize()
-	if isLargeUpload(header) {
-		request.Header.Set("Expect", "100-continue") // Otherwise each refusal costs the link a full socket buffer.
+	if request.ContentLength > maxUnannouncedBytes {
+		request.Header.Set("Expect", "100-continue") // The node then decides when the body crosses its link, and a refusal costs the link nothing.
 	}
 	if ctx.Value(listedKey{}) != nil {
 		request.Header.Set(ListedHeader, "1")

@@ -64,7 +64,7 @@ type Client struct {
 	membership *pb.Membership
 	// mayHaveLostChunks is never reset.
 	mayHaveLostChunks bool
-	isLogCongested    bool
+	logCongestion     logCongestion
 	// membershipIndex is a log index at which membership was current, or 0. confirmedIndex is that of the last confirmed one.
 	membershipIndex uint64
 	confirmedIndex  uint64
@@ -194,11 +194,11 @@ func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageService
 	return status, nil
 }
 
-// IsLogCongested returns is_log_congested of the last response to a command.
+// IsLogCongested reports whether commits should put their content in packs.
 func (c *Client) IsLogCongested() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.isLogCongested
+	return c.logCongestion.isActive()
 }
 
 // MayHaveLostChunks reports whether a response had may_have_lost_chunks. That of every mount that was opened after a loss has it.

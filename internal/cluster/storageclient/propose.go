@@ -89,7 +89,7 @@ func (c *Client) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.P
 		c.observedIndex, c.clock = max(c.observedIndex, result.GetIndex()), max(c.clock, result.GetClock())
 		c.formatVersion = max(c.formatVersion, result.GetFormatVersion())
 		c.mayHaveLostChunks = c.mayHaveLostChunks || response.GetMayHaveLostChunks()
-		c.isLogCongested = response.GetIsLogCongested()
+		c.logCongestion.record(response.GetIsLogCongested())
 		isMembershipStale := response.GetMembershipChangeIndex() > c.membershipIndex
 		c.mutex.Unlock()
 		if isMembershipStale {

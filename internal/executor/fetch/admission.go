@@ -25,6 +25,8 @@ type admittedLoad struct {
 	ctx       context.Context
 	finish    func(error) error
 	byteCount int64
+	// nearest is the loaded manifest that byteCount adds to.
+	nearest manifest.Tree
 }
 
 // beginLoad waits until the request's workspace and manifest fit in memory.
@@ -34,27 +36,55 @@ func (f *Fetcher) beginLoad(ctx context.Context, request Request, bytesPerEntry 
 	if err != nil {
 		return admittedLoad{}, err
 	}
-	byteCount := f.estimateLoadBytes(request, bytesPerEntry)
+	nearest, byteCount := f.estimateLoad(request, bytesPerEntry)
 	if byteCount > memorylimit.MaxSmallBytes {
 		// One call of a workspace loads it, and the others then need no memory of their own.
 		if releaseSlot, err = f.loadSlots.Acquire(ctx, request.getCacheID(), 1); err != nil {
 			return admittedLoad{}, err
 		}
-		byteCount = f.estimateLoadBytes(request, bytesPerEntry)
+		nearest, byteCount = f.estimateLoad(request, bytesPerEntry)
 	}
 	ctx, finishWork, err := heap.BeginNewWork(ctx, byteCount, manifestSubject)
 	if err != nil {
 		releaseSlot()
 		return admittedLoad{}, err
 	}
-	return admittedLoad{ctx, func(err error) error { releaseSlot(); return finishWork(err) }, byteCount}, nil
+	return admittedLoad{ctx, func(err error) error { releaseSlot(); return finishWork(err) }, byteCount, nearest}, nil
 }
 
-func (f *Fetcher) estimateLoadBytes(request Request, bytesPerEntry int64) int64 {
-	var loaded manifest.Tree
+// estimateLoad returns the loaded manifest that is nearest to the requested one, and the least memory that the latter adds.
+// A difference that has yet to be read counts as large, because a fork or a generation of equal size may share no entry.
+func (f *Fetcher) estimateLoad(request Request, bytesPerEntry int64) (nearest manifest.Tree, byteCount int64) {
+	isDifferenceKnown := request.CatchUp != nil
 	if w := f.cache.AcquireIfLoaded(request.getCacheID()); w != nil {
 		defer w.Release()
-		loaded, _ = w.GetTree(w.GetNearestKey(request.getKey()))
+		if nearest, _ = w.GetTree(w.GetNearestKey(request.getKey())); !isDifferenceKnown {
+			_, isDifferenceKnown = w.FindKey(request.Digest)
+		}
 	}
-	return request.estimateGrowth(loaded, bytesPerEntry)
+	if byteCount = request.estimateGrowth(nearest, bytesPerEntry); isDifferenceKnown {
+		return nearest, byteCount
+	}
+	return nearest, max(byteCount, min(request.estimateGrowth(manifest.Tree{}, bytesPerEntry), 2*memorylimit.MaxSmallBytes))
+}
+
+// admitView waits until a view of tree, which is the result of the load, fits in memory. It reserves that for the view's first seconds.
+func (l admittedLoad) admitView(tree manifest.Tree) (release func(), _ error) {
+	heap, byteCount := memorylimit.GetHeap(), l.byteCount
+	if byteCount > memorylimit.MaxSmallBytes && l.nearest.Len() > 0 {
+		byteCount = 0
+		for entry := range manifest.AllChanges(l.nearest, tree) {
+			if entry.Exists() {
+				byteCount += minViewBytesPerEntry
+			}
+		}
+	}
+	if excessBytes := byteCount - l.byteCount; excessBytes > memorylimit.MaxSmallBytes {
+		releaseExcess, err := heap.Reserve(l.ctx, memorylimit.NewWork, excessBytes, manifestSubject)
+		if err != nil {
+			return nil, err
+		}
+		defer releaseExcess()
+	}
+	return heap.Announce(byteCount), nil
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
-	"github.com/quillfern/snapws/internal/platform/memorylimit"
 	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -102,7 +101,12 @@ func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool
 	defer progress.From(ctx).Enter(progress.PhaseMount)
 	w.CheckSegments()
 	tree, err := o.resolveTree(load.ctx)
-	defer memorylimit.GetHeap().Announce(load.byteCount)()
+	if err == nil {
+		var releaseMemory func()
+		if releaseMemory, err = load.admitView(tree); err == nil {
+			defer releaseMemory()
+		}
+	}
 	if err = load.finish(err); err == nil && !isRecovery {
 		err = o.storeTree(tree)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/platform/progress"
+	"github.com/quillfern/snapws/proto/pb"
 )
 
 func startTenantCall(t *testing.T, tenant string) (ctx context.Context, end func()) {
@@ -100,4 +101,23 @@ func TestGrowingArchivesDoNotDeadlockBesideAStalledOne(t *testing.T) {
 			require.Zero(t, memory.budget.CountKeys()+memory.overflow.CountKeys())
 		})
 	}
+}
+
+func TestStalledWatchesHoldOnlyTheirTenantsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shareBytes = 1 << 20
+		memory, changes := newWatchMemory(prefixShareDivisor*shareBytes), &pb.GenerationChanges{Changes: []*pb.PathChange{{Path: make([]byte, shareBytes/4)}}}
+		acme, other := WithScope(t.Context(), Scope{MountID: "acme"}), WithScope(t.Context(), Scope{MountID: "other"})
+		release, err := memory.admitChanges(acme, changes)
+		require.NoError(t, err)
+		_, err = memory.admitChanges(acme, changes)
+		require.True(t, apierror.HasCode(err, apierror.Busy), err)
+		_, err = memory.admitChanges(acme, &pb.GenerationChanges{})
+		require.NoError(t, err)
+		_, err = memory.admitChanges(other, changes)
+		require.NoError(t, err)
+		release()
+		_, err = memory.admitChanges(acme, changes)
+		require.NoError(t, err)
+	})
 }

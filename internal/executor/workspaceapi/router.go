@@ -36,6 +36,7 @@ type shared struct {
 	lists     *listMemory
 	patches   *patchMemory
 	archives  *archiveMemory
+	watches   watchMemory
 }
 
 // A Router passes each call to the Service of its workspace's cell. It is safe for concurrent use.
@@ -50,7 +51,7 @@ type Router struct {
 func NewRouter(config Config) *Router {
 	r := &Router{cells: config.Cells, shared: &shared{
 		newChargedManifests(config.Manifests), config.NewSpool, config.GetAuthor,
-		newExportMemory(), newListMemory(), newPatchMemory(), newArchiveMemory(getArchiveCapacity()),
+		newExportMemory(), newListMemory(), newPatchMemory(), newArchiveMemory(getArchiveCapacity()), newWatchMemory(getWatchCapacity()),
 	}}
 	config.Cells.Observe(func(cell *cellclient.Cell) {
 		s := newService(r.shared, cell)

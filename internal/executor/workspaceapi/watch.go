@@ -7,11 +7,9 @@ import (
 	"log/slog"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/access"
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/failpoint"
@@ -68,8 +66,15 @@ func (s *Service) Watch(ctx context.Context, request *pb.WatchRequest, stream *c
 		for _, generation := range generations {
 			if selected := selectChanges(generation, path); selected != nil {
 				selected.WorkspaceId, selected.GenerationId = workspace.GetId(), writeback.ComputeGenerationID(generation.GetInfo())
-				if err := sendChanges(ctx, stream, selected); err != nil {
+				release, err := s.watches.admitChanges(ctx, selected)
+				if apierror.HasCode(err, apierror.Busy) {
+					break // The watch drops the generation, and reads it again.
+				} else if err != nil {
 					return err
+				}
+				err = stream.Send(selected)
+				if release(); err != nil {
+					return apierror.New(apierror.Unavailable, "send generation %d: %w", afterGeneration+1, err)
 				}
 			}
 			afterGeneration++
@@ -78,22 +83,6 @@ func (s *Service) Watch(ctx context.Context, request *pb.WatchRequest, stream *c
 			return err
 		}
 	}
-}
-
-// sendChanges waits for the memory of the encoding, which each watch of a generation has by itself.
-func sendChanges(ctx context.Context, stream *connect.ServerStream[pb.GenerationChanges], changes *pb.GenerationChanges) error {
-	const maxUnreservedBytes, encodingFactor = 16 << 10, 3 // JSON is larger, and its buffer grows by copying.
-	if byteCount := int64(proto.Size(changes)); byteCount > maxUnreservedBytes {
-		release, err := memorylimit.GetHeap().Reserve(ctx, memorylimit.Capturing, encodingFactor*byteCount, storageclient.ChangesSubject)
-		if err != nil {
-			return err
-		}
-		defer release()
-	}
-	if err := stream.Send(changes); err != nil {
-		return apierror.New(apierror.Unavailable, "send generation %d: %w", changes.GetInfo().GetGeneration(), err)
-	}
-	return nil
 }
 
 // checkAfterGeneration refuses an after_generation that was lost before the fence index was read. The polls detect a later loss.

@@ -25,6 +25,8 @@ type Priority int64
 const (
 	// Optional work only makes a later call faster.
 	Optional Priority = 35
+	// Mounting leaves room for the scans without which open mounts cannot end.
+	Mounting Priority = 60
 	// NewWork is that of a call which has nothing to lose.
 	NewWork Priority = 70
 	// Capturing is above NewWork so that open mounts can be saved, and Committing above it so that waiting captures can end.

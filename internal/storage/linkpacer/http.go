@@ -44,6 +44,9 @@ func (p *Pacer) WrapHandler(next http.Handler) http.Handler {
 		if ctx := request.Context(); p.streams.hasStreams.Load() && request.Header.Get("Upgrade") == "" {
 			request = request.WithContext(ctx)
 			request.Body = p.wrapBody(ctx, &p.ingress, request.Body, request.ContentLength)
+			if body, isPaced := request.Body.(*pacedBody); isPaced && request.Header.Get("Expect") != "" {
+				body.withheldBytes = request.ContentLength
+			}
 			writer = &pacedWriter{writer, transfer{ctx: ctx, pacer: p, direction: &p.egress, class: classifyResponse(request)}}
 		}
 		next.ServeHTTP(writer, request)
@@ -64,15 +67,23 @@ func (p *Pacer) wrapBody(ctx context.Context, d *direction, body io.ReadCloser, 
 	if body == nil || contentLength == 0 || !p.streams.hasStreams.Load() {
 		return body
 	}
-	return &pacedBody{body, transfer{ctx: ctx, pacer: p, direction: d}}
+	return &pacedBody{ReadCloser: body, transfer: transfer{ctx: ctx, pacer: p, direction: d}}
 }
 
 type pacedBody struct {
 	io.ReadCloser
 	transfer
+	// withheldBytes is the length of a body with "Expect: 100-continue" until the first read, which lets the client send it.
+	withheldBytes int64
 }
 
 func (b *pacedBody) Read(buffer []byte) (int, error) {
+	if b.withheldBytes > 0 {
+		if err := b.prepay(b.withheldBytes); err != nil {
+			return 0, err
+		}
+		b.withheldBytes = 0
+	}
 	count, err := b.ReadCloser.Read(buffer[:min(len(buffer), pieceBytes)])
 	if count == 0 {
 		return 0, err

@@ -36,6 +36,8 @@ const (
 
 	pieceBytes    = 64 << 10
 	minBurstBytes = 8 * pieceBytes
+	// maxPrepaidBytes is about what a sender transmits before the receiver's reads limit it.
+	maxPrepaidBytes = 4 * pieceBytes
 	// The first freeEgressBytes of a body count but never wait, so results and errors keep their latency.
 	freeEgressBytes = 4 << 10
 )
@@ -188,7 +190,8 @@ type transfer struct {
 	pacer     *Pacer
 	direction *direction
 	class     class
-	byteCount int
+	// The limiter has been charged for the first prepaidBytes of byteCount.
+	byteCount, prepaidBytes int
 }
 
 // waitForPiece takes at most pieceBytes.
@@ -196,13 +199,27 @@ func (t *transfer) waitForPiece(byteCount int) error {
 	d := t.direction
 	t.pacer.startTicks()
 	defer d.byteCount.Add(int64(byteCount))
-	if t.byteCount += byteCount; t.byteCount <= d.freeBytes {
+	if t.byteCount += byteCount; t.byteCount <= t.prepaidBytes {
+		return nil
+	} else if t.byteCount <= d.freeBytes {
 		d.limiter.AllowN(time.Now(), byteCount)
 		return nil
 	}
 	if t.class == callClass && t.byteCount > pieceBytes {
 		t.class = bulkClass
 	}
+	return t.waitForLimiter(byteCount)
+}
+
+// prepay waits for the start of a body that its sender holds back until it is read.
+func (t *transfer) prepay(contentLength int64) error {
+	t.pacer.startTicks()
+	t.class, t.prepaidBytes = bulkClass, int(min(contentLength, maxPrepaidBytes))
+	return t.waitForLimiter(t.prepaidBytes)
+}
+
+func (t *transfer) waitForLimiter(byteCount int) error {
+	d := t.direction
 	if err := d.waiterSlots[t.class].Acquire(t.ctx, 1); err != nil {
 		return err
 	}

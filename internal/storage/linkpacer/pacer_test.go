@@ -244,3 +244,35 @@ func TestKernelReportsAcknowledgedBytes(t *testing.T) {
 	monitor.addStream(&stream{})
 	require.Len(t, monitor.streams, 1, "a closed connection is forgotten")
 }
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+// The first read of an announced body is what lets its client send it.
+func TestAnnouncedBodiesStartAtThePacedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const uploadCount = 100
+		pacer := New()
+		pacer.streams.hasStreams.Store(true)
+		pacer.isPaused.Store(true)
+		handler := pacer.WrapHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { _, _ = io.ReadAll(request.Body) }))
+		var startedCount atomic.Int64
+		var uploads sync.WaitGroup
+		for range uploadCount {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/", readerFunc(func([]byte) (int, error) {
+				startedCount.Add(1)
+				return 0, io.EOF
+			}))
+			request.ContentLength, request.Header["Expect"] = maxPrepaidBytes, []string{"100-continue"}
+			uploads.Go(func() { handler.ServeHTTP(httptest.NewRecorder(), request) })
+		}
+		time.Sleep(time.Second)
+		assert.Zero(t, startedCount.Load())
+		pacer.isPaused.Store(false)
+		time.Sleep(time.Second / 4)
+		assert.InDelta(t, initialRate/4/maxPrepaidBytes, startedCount.Load(), 3)
+		uploads.Wait()
+		require.EqualValues(t, uploadCount, startedCount.Load())
+	})
+}

@@ -98,7 +98,8 @@ func (s *Store) receiveShard(request *http.Request, body io.Reader) (*pb.Shard, 
 	class, timeout := s.admission.largeUploads, admissionTimeout
 	if request.ContentLength <= packclient.MaxSmallUploadSize {
 		class = s.admission.smallUploads
-	} else if request.Header.Get("Expect") != "" {
+	}
+	if request.Header.Get("Expect") != "" {
 		timeout = queuedUploadTimeout
 	}
 	release, err := class.acquireSlot(request.Context(), timeout)

@@ -245,6 +245,7 @@ func (s *store) findGeneration(workspace *pb.WorkspaceRecord, generation uint64)
 func (s *store) visitChangedPaths(workspace *pb.WorkspaceRecord, record *pb.GenerationRecord, visit func(path []byte) bool) {
 	visitList := func(list []byte) bool {
 		for path := range bytes.SplitSeq(list, separator) {
+			s.counts.addSliceSteps(1)
 			if len(path) > 0 && !visit(path) {
 				return false
 			}

@@ -139,7 +139,7 @@ func TestWatchEndsAfterARestoreLowersTheFenceIndex(t *testing.T) {
 	poll := &pb.PollChangesRequest{WorkspaceId: workspace.GetId(), AfterGeneration: 1, FenceIndex: new(c.GetIndex())}
 	require.NoError(t, restoredRows.Commit(pebble.NoSync))
 	c.Restart()
-	_, err = c.GetView().ReadChanges(poll)
+	_, _, err = c.GetView().ReadChanges(poll, state.MaxChangePageLength)
 	require.True(t, apierror.HasCode(err, apierror.BaseExpired), "%v", err)
 }
 

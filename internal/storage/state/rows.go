@@ -123,13 +123,13 @@ func (r *layerReader) openOnce() {
 }
 
 func (r *layerReader) seek(key []byte) {
-	r.counts.reads++
+	r.counts.addRead()
 	r.iterator.SeekGEWithLimit(key, r.limit)
 	abortOnError(r.iterator.Error())
 }
 
 func (r *layerReader) step() {
-	r.counts.reads++
+	r.counts.addRead()
 	r.iterator.NextWithLimit(r.limit)
 	abortOnError(r.iterator.Error())
 }

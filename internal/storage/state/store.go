@@ -39,7 +39,11 @@ func catchFailure(err *error) {
 }
 
 // accessCounts measures work in records, and in the steps of pathglob.Matcher.
-type accessCounts struct{ reads, writes, matchSteps int }
+type accessCounts struct {
+	reads, writes, matchSteps int
+	// slicer is nil unless View.SliceReads was called.
+	slicer *readSlicer
+}
 
 // A store reads the state, for a View or for a transaction.
 type store struct {
@@ -54,7 +58,7 @@ type store struct {
 
 // get returns the value of key, which the caller must not modify, or nil.
 func (s *store) get(key []byte) []byte {
-	s.counts.reads++
+	s.counts.addRead()
 	if value, ok := s.pending[string(key)]; ok {
 		return value
 	}
@@ -153,7 +157,7 @@ func (s *store) scanRange(prefix, lower, upper []byte, begin, step func(*pebble.
 		iterator := s.openIterator(lower, upper)
 		defer closeIterator(iterator)
 		for valid := begin(iterator); valid; valid = step(iterator) {
-			s.counts.reads++
+			s.counts.addRead()
 			if !yield(iterator.Key()[len(prefix):], getValue(iterator)) {
 				return
 			}

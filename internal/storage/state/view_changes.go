@@ -8,21 +8,24 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-const maxChangePageLength = 16384
+// MaxChangePageLength bounds the generations and changes of one page.
+const MaxChangePageLength = 16384
 
 // ReadChanges returns one page of the generations after after_generation. A generation that exceeds a page is alone on its pages.
-func (v *View) ReadChanges(request *pb.PollChangesRequest) (_ *pb.PollChangesResponse, err error) {
+// isFull says that the page ends at maxLength or at its limit of bytes.
+func (v *View) ReadChanges(request *pb.PollChangesRequest, maxLength int) (_ *pb.PollChangesResponse, isFull bool, err error) {
 	defer catchFailure(&err)
 	if request.FenceIndex != nil && request.GetFenceIndex() != v.getGlobal().FenceIndex {
-		return nil, apierror.New(apierror.BaseExpired, "storage recovered from a loss, so the generations up to %d may have been replaced; read the workspace again",
+		return nil, false, apierror.New(apierror.BaseExpired,
+			"storage recovered from a loss, so the generations up to %d may have been replaced; read the workspace again",
 			request.AfterGeneration)
 	}
 	workspace, err := v.findWorkspaceByID(request.GetWorkspaceId())
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if request.AfterGeneration >= workspace.Head && workspace.Status != statusLive {
-		return nil, apierror.New(apierror.NotFound, "workspace %q was deleted", workspace.Name)
+		return nil, false, apierror.New(apierror.NotFound, "workspace %q was deleted", workspace.Name)
 	}
 	response, budget := &pb.PollChangesResponse{}, pageBudget{}
 	for previous := request.AfterGeneration; previous < workspace.Head; previous++ {
@@ -32,26 +35,26 @@ func (v *View) ReadChanges(request *pb.PollChangesRequest) (_ *pb.PollChangesRes
 			_, err = v.findGeneration(workspace, previous)
 		}
 		if err != nil && isFirst {
-			return nil, err
-		} else if err != nil || !budget.add(record.Info, maxChangePageLength) {
-			break
+			return nil, false, err
+		} else if err != nil || !budget.add(record.Info, maxLength) {
+			return response, err == nil, nil
 		}
 		generation, afterPath := &pb.GenerationChanges{Info: record.Info}, ""
 		if isFirst {
 			afterPath = string(request.AfterPath)
 		}
 		for change := range v.scanChanges(workspace, record, afterPath) {
-			if !budget.add(change, maxChangePageLength) {
+			if !budget.add(change, maxLength) {
 				if response.IsIncomplete = isFirst; isFirst {
 					response.Generations = append(response.Generations, generation)
 				}
-				return response, nil
+				return response, true, nil
 			}
 			generation.Changes = append(generation.Changes, change)
 		}
 		response.Generations = append(response.Generations, generation)
 	}
-	return response, nil
+	return response, false, nil
 }
 
 // scanChanges iterates in path order over the changes of a generation whose paths follow afterPath.

@@ -37,6 +37,7 @@ func (t *transaction) saveCountedWorkspace(workspace *pb.WorkspaceRecord) {
 // findWorkspace returns the live workspace with this name.
 func (s *store) findWorkspace(name string) (*pb.WorkspaceRecord, error) {
 	if workspaceID := s.get(makeKey(tableName, []byte(name))); workspaceID != nil {
+		s.counts.recordWorkspace(name)
 		return s.getWorkspace(workspaceID), nil
 	}
 	if err := cmp.Or(manifest.ValidateName("workspace", name), s.checkCell(name)); err != nil {
@@ -54,6 +55,7 @@ func (s *store) findWorkspaceByID(workspaceID []byte) (*pb.WorkspaceRecord, erro
 	if workspace == nil || workspace.Status != statusLive && workspace.Status != statusDeleted && workspace.Status != statusCheckpoint {
 		return nil, apierror.New(apierror.NotFound, "the workspace with ID %.16x does not exist", workspaceID)
 	}
+	s.counts.recordWorkspace(workspace.GetName())
 	return workspace, nil
 }
 

@@ -3,12 +3,14 @@ package textmerge
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
+	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 )
 
 // The library's decoder finds each key by a linear search, so a file of maxParsedBytes could take minutes.
-// This file uses only its parser, and has the decoder's rules for repeated keys.
+// This file uses its parser, and has the decoder's rules for repeated keys.
 
 // tomlKind says how a key was defined.
 type tomlKind uint8
@@ -54,6 +56,9 @@ func (k *tomlKey) addValue(node *unstable.Node) (err error) {
 			return err
 		}
 		node = node.Value()
+	}
+	if slices.Contains([]unstable.Kind{unstable.LocalDate, unstable.LocalTime, unstable.LocalDateTime, unstable.DateTime}, node.Kind) {
+		return toml.Unmarshal(slices.Concat([]byte("key="), node.Data), new(map[string]any)) // Only the decoder validates these.
 	}
 	var inlineTable tomlKey
 	for children := node.Children(); err == nil && children.Next(); {

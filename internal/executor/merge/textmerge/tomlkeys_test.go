@@ -18,7 +18,8 @@ func TestTOMLKeysFollowTheRulesOfTheDecoder(t *testing.T) {
 	for range 20_000 {
 		var document strings.Builder
 		for range 1 + random.IntN(6) {
-			value := choose("1", "'x'", "[]", "[{%s=1,%s=2}]", "[[{%s=1}],{%s=2}]", "{%s={%s=1}}", "{%s=1,%s=2}", "2000-01-01", "0x1", choose("01", "1x", `"\q"`))
+			value := choose("1", "'x'", "[]", "[{%s=1,%s=2}]", "[[{%s=1}],{%s=2}]", "{%s={%s=1}}", "{%s=1,%s=2}", "0x1", choose("01", "1x", `"\q"`),
+				choose("2000-01-01", "2024-13-45", "10:00:00", "25:00:00", "2000-01-01 10:00:00Z", "[2000-02-30T10:00:00]"))
 			for line := range strings.SplitAfterSeq(choose("[%s]", "[[%s]]", "%s="+value, "%s="+value, "# comment")+"\n", "%s") {
 				document.WriteString(strings.Replace(line, "%s", newKey(), 1))
 			}

@@ -1,0 +1,42 @@
+package workspaceapi
+
+import (
+	"context"
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/platform/keyedsemaphore"
+	"github.com/quillfern/snapws/internal/platform/memorylimit"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// watchMemory bounds the encoded generations that watches are sending. A watch whose reader stalls holds its part without an end.
+type watchMemory struct{ budget *keyedsemaphore.Shared }
+
+func getWatchCapacity() int64 { return memorylimit.GetCacheBudget(4, 16<<20, math.MaxInt64) }
+
+func newWatchMemory(capacity int64) watchMemory {
+	return watchMemory{keyedsemaphore.NewShared(capacity, capacity/prefixShareDivisor)}
+}
+
+// admitChanges waits for the memory of an encoding of changes, which the caller releases once that is sent.
+func (m watchMemory) admitChanges(ctx context.Context, changes *pb.GenerationChanges) (release func(), err error) {
+	const maxUnchargedBytes, encodingFactor = 48 << 10, 3 // JSON is larger, and its buffer grows by copying.
+	byteCount := encodingFactor * int64(proto.Size(changes))
+	if byteCount <= maxUnchargedBytes {
+		return func() {}, nil
+	}
+	if release, err = waitForMemory(ctx, m.budget, byteCount, "watches"); err != nil {
+		return nil, err
+	}
+	// The encoding is in the measured heap before the reader can stall, so no reservation outlasts this check.
+	releaseHeap, err := memorylimit.GetHeap().Reserve(ctx, memorylimit.Capturing, byteCount, storageclient.ChangesSubject)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	releaseHeap()
+	return release, nil
+}
