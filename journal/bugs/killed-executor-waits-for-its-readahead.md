@@ -19,3 +19,6 @@
 | Hold each overlay's pin instead of the layers | Not built. A successor's scan would take its predecessor's pin for a user, and the server would end every such overlay, outside the executor's batches. |
 | A child of the executor as the holder | Not built. A container's first process waits for it, so the container would hang instead. |
 | Close a released hold at once | Built, and replaced. By the kernel's code, a destruction that waits holds the superblock's lock, and `sync(2)` in any process then waits too. So the server first waits for the reads that it knows of. |
+
+A tester saw two limits of that wait, with no wrong result. While one read waits, each restart of the executor leaves two descriptors in the server for each inherited incomplete mount.
+And a standby that takes over closes the released holds before the kernel has sent the waiting reads again.

@@ -36,7 +36,9 @@ type DeviceRequest struct {
 	//	*DeviceRequest_CloseMount
 	//	*DeviceRequest_AddHoldId
 	//	*DeviceRequest_ReleaseHoldId
-	Operation     isDeviceRequest_Operation `protobuf_oneof:"operation"`
+	Operation isDeviceRequest_Operation `protobuf_oneof:"operation"`
+	// With add_hold_id: the inode numbers of the mount's virtual files. Empty if they are unknown.
+	HeldNodeIds   []uint64 `protobuf:"varint,10,rep,packed,name=held_node_ids,json=heldNodeIds,proto3" json:"held_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,13 @@ func (x *DeviceRequest) GetReleaseHoldId() uint64 {
 		}
 	}
 	return 0
+}
+
+func (x *DeviceRequest) GetHeldNodeIds() []uint64 {
+	if x != nil {
+		return x.HeldNodeIds
+	}
+	return nil
 }
 
 type isDeviceRequest_Operation interface {
@@ -605,7 +614,9 @@ type StandbyRecord struct {
 	//	*StandbyRecord_AddedHoldId
 	//	*StandbyRecord_ReleasedHoldId
 	//	*StandbyRecord_ClosedHoldId
-	Change        isStandbyRecord_Change `protobuf_oneof:"change"`
+	Change isStandbyRecord_Change `protobuf_oneof:"change"`
+	// With added_hold_id.
+	HeldNodeIds   []uint64 `protobuf:"varint,16,rep,packed,name=held_node_ids,json=heldNodeIds,proto3" json:"held_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +782,13 @@ func (x *StandbyRecord) GetClosedHoldId() uint64 {
 	return 0
 }
 
+func (x *StandbyRecord) GetHeldNodeIds() []uint64 {
+	if x != nil {
+		return x.HeldNodeIds
+	}
+	return nil
+}
+
 type isStandbyRecord_Change interface {
 	isStandbyRecord_Change()
 }
@@ -915,7 +933,7 @@ var File_device_proto protoreflect.FileDescriptor
 
 const file_device_proto_rawDesc = "" +
 	"\n" +
-	"\fdevice.proto\x12\tsnapws.v1\"\x87\x03\n" +
+	"\fdevice.proto\x12\tsnapws.v1\"\xab\x03\n" +
 	"\rDeviceRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12(\n" +
 	"\x0fread_timeout_ns\x18\x02 \x01(\x03H\x00R\rreadTimeoutNs\x12,\n" +
@@ -926,7 +944,9 @@ const file_device_proto_rawDesc = "" +
 	"\vclose_mount\x18\a \x01(\bH\x00R\n" +
 	"closeMount\x12 \n" +
 	"\vadd_hold_id\x18\b \x01(\x04H\x00R\taddHoldId\x12(\n" +
-	"\x0frelease_hold_id\x18\t \x01(\x04H\x00R\rreleaseHoldIdB\v\n" +
+	"\x0frelease_hold_id\x18\t \x01(\x04H\x00R\rreleaseHoldId\x12\"\n" +
+	"\rheld_node_ids\x18\n" +
+	" \x03(\x04R\vheldNodeIdsB\v\n" +
 	"\toperation\"\xdd\x02\n" +
 	"\vDeviceEvent\x12\x18\n" +
 	"\x06ticket\x18\x01 \x01(\x04H\x00R\x06ticket\x128\n" +
@@ -957,7 +977,7 @@ const file_device_proto_rawDesc = "" +
 	"\vSegmentPlan\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x14\n" +
-	"\x05sizes\x18\x03 \x03(\rR\x05sizes\"\xec\x04\n" +
+	"\x05sizes\x18\x03 \x03(\rR\x05sizes\"\x90\x05\n" +
 	"\rStandbyRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x128\n" +
 	"\binstance\x18\x02 \x01(\v2\x1a.snapws.v1.StandbyInstanceH\x00R\binstance\x12)\n" +
@@ -975,7 +995,8 @@ const file_device_proto_rawDesc = "" +
 	"is_removed\x18\v \x01(\bH\x00R\tisRemoved\x12$\n" +
 	"\radded_hold_id\x18\r \x01(\x04H\x00R\vaddedHoldId\x12*\n" +
 	"\x10released_hold_id\x18\x0e \x01(\x04H\x00R\x0ereleasedHoldId\x12&\n" +
-	"\x0eclosed_hold_id\x18\x0f \x01(\x04H\x00R\fclosedHoldIdB\b\n" +
+	"\x0eclosed_hold_id\x18\x0f \x01(\x04H\x00R\fclosedHoldId\x12\"\n" +
+	"\rheld_node_ids\x18\x10 \x03(\x04R\vheldNodeIdsB\b\n" +
 	"\x06changeJ\x04\b\f\x10\rR\n" +
 	"hold_mount\"D\n" +
 	"\x0fStandbyInstance\x12\x0e\n" +

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,11 +23,19 @@ import (
 const holdFileCount = 2
 
 // HoldMount makes the server keep descriptor, which refers to a mount, until release is called or this process has exited.
-// Without a server no read waits, and it does nothing.
-func (c *Client) HoldMount(descriptor int) (release func(), _ error) {
+// virtualFiles are those that the mount reads, or nil if they are unknown. Without a server no read waits, and it does nothing.
+func (c *Client) HoldMount(descriptor int, virtualFiles []*os.File) (release func(), _ error) {
 	s := c.getSession()
 	if s == nil || !s.supportsHolds {
 		return func() {}, nil
+	}
+	nodeIDs := make([]uint64, len(virtualFiles))
+	for index, file := range virtualFiles {
+		var stat unix.Statx_t
+		if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat); err != nil {
+			return nil, os.NewSyscallError("statx", err)
+		}
+		nodeIDs[index] = stat.Ino
 	}
 	process, err := unix.PidfdOpen(os.Getpid(), unix.PIDFD_NONBLOCK) // The flag lets the server's runtime poll it.
 	if err != nil {
@@ -34,7 +43,7 @@ func (c *Client) HoldMount(descriptor int) (release func(), _ error) {
 	}
 	defer unix.Close(process)
 	holdID := rand.Uint64() // The server may still have holds of earlier executors.
-	s.sendRequest(&pb.DeviceRequest{Operation: &pb.DeviceRequest_AddHoldId{AddHoldId: holdID}}, descriptor, process)
+	s.sendRequest(&pb.DeviceRequest{Operation: &pb.DeviceRequest_AddHoldId{AddHoldId: holdID}, HeldNodeIds: nodeIDs}, descriptor, process)
 	return func() {
 		s.sendRequest(&pb.DeviceRequest{Operation: &pb.DeviceRequest_ReleaseHoldId{ReleaseHoldId: holdID}})
 	}, nil
@@ -50,18 +59,20 @@ func (c *Client) CloseMount(descriptor int) {
 // A hold is a reference to a mount of the executor whose pidfd is process. The server's mutex guards isReleased.
 type hold struct {
 	mount, process *os.File
+	nodeIDs        []uint64
 	isReleased     bool
 }
 
 // addHold handles the request that is first in the socket of executor. It discards that before a close of files, so the socket never has the last reference.
-func (s *server) addHold(executor *connection, holdID uint64, files []*os.File) error {
+func (s *server) addHold(executor *connection, request *pb.DeviceRequest, files []*os.File) error {
+	holdID := request.GetAddHoldId()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.holds[holdID] != nil || len(files) != holdFileCount {
 		defer closeMounts(files)
 		return executor.discardMessage()
 	}
-	h := &hold{mount: files[0], process: files[1]}
+	h := &hold{mount: files[0], process: files[1], nodeIDs: request.GetHeldNodeIds()}
 	s.holds[holdID] = h
 	s.replicateHold(holdID, h)
 	go s.closeHoldAfterUse(holdID, h)
@@ -69,7 +80,8 @@ func (s *server) addHold(executor *connection, holdID uint64, files []*os.File) 
 }
 
 func (s *server) replicateHold(holdID uint64, h *hold) {
-	s.replicate(&pb.StandbyRecord{Change: &pb.StandbyRecord_AddedHoldId{AddedHoldId: holdID}}, int(h.mount.Fd()), int(h.process.Fd()))
+	record := &pb.StandbyRecord{Change: &pb.StandbyRecord_AddedHoldId{AddedHoldId: holdID}, HeldNodeIds: h.nodeIDs}
+	s.replicate(record, int(h.mount.Fd()), int(h.process.Fd()))
 	if h.isReleased {
 		s.releaseHold(holdID)
 	}
@@ -90,7 +102,7 @@ func (s *server) closeHoldAfterUse(holdID uint64, h *hold) {
 	if process, err := h.process.SyscallConn(); err == nil {
 		_ = process.Read(hasExited) // The error is the deadline of releaseHold.
 	}
-	s.waitForPendingReads()
+	s.waitForPendingReads(h.nodeIDs)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.closeHold(holdID)
@@ -112,16 +124,19 @@ func (s *server) closeHold(holdID uint64) {
 	go closeMounts([]*os.File{h.mount, h.process})
 }
 
-// waitForPendingReads returns once the reads that wait now have ended. While a destruction waits for one, the kernel holds the lock
-// of that file system, on which sync(2) blocks in every process. A read that is still queued in a loop device is not known here.
-func (s *server) waitForPendingReads() {
+// waitForPendingReads returns once the reads that wait now in the files with nodeIDs, or without those in any file, have ended.
+// While a destruction waits for one, the kernel holds the lock of that file system, on which sync(2) blocks in every process.
+// A read that is still queued in a loop device is not known here.
+func (s *server) waitForPendingReads(nodeIDs []uint64) {
 	if failpoint.Override("device.waits-for-pending-reads", 1) == 0 {
 		return
 	}
 	s.mutex.Lock()
 	var waiters []*waiter
 	for _, v := range s.segments {
-		waiters = append(waiters, v.waiters...)
+		if len(v.waiters) > 0 && (len(nodeIDs) == 0 || slices.Contains(nodeIDs, v.nodeID)) {
+			waiters = append(waiters, v.waiters...)
+		}
 	}
 	s.mutex.Unlock()
 	for _, w := range waiters {

@@ -333,12 +333,12 @@ func (s *server) handleRequest(executor *connection) error {
 	} else if err != nil {
 		return err
 	}
-	if added, ok := request.GetOperation().(*pb.DeviceRequest_AddHoldId); ok {
-		return s.addHold(executor, added.AddHoldId, files)
+	if _, ok := request.GetOperation().(*pb.DeviceRequest_AddHoldId); ok {
+		return s.addHold(executor, &request, files)
 	} else if request.GetCloseMount() { // An executor of release 6d97976 sends it. The socket must not have the mount's last reference.
 		err = executor.discardMessage()
 		go func() {
-			s.waitForPendingReads()
+			s.waitForPendingReads(nil)
 			closeMounts(files)
 		}()
 		return err

@@ -225,7 +225,7 @@ func (r *replica) applyRecord(record *pb.StandbyRecord, files []*os.File) {
 		delete(r.nodes, v.nodeID)
 		go closeFiles([]*os.File{v.file, v.plan})
 	case *pb.StandbyRecord_AddedHoldId:
-		r.holds[change.AddedHoldId] = &hold{mount: files[0], process: files[1]}
+		r.holds[change.AddedHoldId] = &hold{mount: files[0], process: files[1], nodeIDs: record.GetHeldNodeIds()}
 	case *pb.StandbyRecord_ReleasedHoldId:
 		r.releaseHold(change.ReleasedHoldId)
 	case *pb.StandbyRecord_ClosedHoldId:

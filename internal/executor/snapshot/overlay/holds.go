@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"log/slog"
+	"os"
 	"slices"
 	"sync/atomic"
 
@@ -9,7 +10,8 @@ import (
 )
 
 // A MountHolder makes the device server keep descriptor, which refers to a mount, until release is called or this process has exited.
-type MountHolder func(descriptor int) (release func(), _ error)
+// virtualFiles are those that the mount reads, or nil if they are unknown.
+type MountHolder func(descriptor int, virtualFiles []*os.File) (release func(), _ error)
 
 // A hold is the device server's reference to a file system that reads virtual files. This process must never drop the last one,
 // because it could not exit before the pending reads have ended. So each descriptor that can keep that file system is closed before the hold's release.
@@ -22,11 +24,11 @@ type hold struct {
 type holds []*hold
 
 // createHold returns no hold if holdMount is nil.
-func (holdMount MountHolder) createHold(descriptor int) (holds, error) {
+func (holdMount MountHolder) createHold(descriptor int, virtualFiles []*os.File) (holds, error) {
 	if holdMount == nil {
 		return nil, nil
 	}
-	release, err := holdMount(descriptor)
+	release, err := holdMount(descriptor, virtualFiles)
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +42,7 @@ func (holdMount MountHolder) holdInherited(root int) (created holds) {
 	context, err := prepareReconfiguration(root)
 	if err == nil {
 		defer unix.Close(context)
-		created, err = holdMount.createHold(context)
+		created, err = holdMount.createHold(context, nil)
 	}
 	if err != nil {
 		slog.Warn("the pending reads of an inherited overlay can delay this process's exit", "error", err)

@@ -168,7 +168,7 @@ func (l *layer) stopTasks() {
 
 // mountImage sets the fields of l that describe its mount and its devices.
 func (f *layerFactory) mountImage(l *layer, deviceNames []string, source snapshot.Segments) (err error) {
-	var opened, virtualDevices []*os.File
+	var opened, virtualFiles, virtualDevices []*os.File
 	defer func() { closeFiles(opened) }()
 	// files has what the kernel reads: the image, and then its devices. virtualIndexes are the positions of virtualDevices in it.
 	files, virtualIndexes := []*os.File{l.imageFiles[0].file}, []int{}
@@ -186,7 +186,7 @@ func (f *layerFactory) mountImage(l *layer, deviceNames []string, source snapsho
 			return err
 		}
 		if opened = append(opened, file); isVirtual {
-			l.deviceServer = source.GetDeviceServer()
+			l.deviceServer, virtualFiles = source.GetDeviceServer(), append(virtualFiles, file)
 		} else {
 			l.segmentPages.addFile(file)
 		}
@@ -233,7 +233,7 @@ func (f *layerFactory) mountImage(l *layer, deviceNames []string, source snapsho
 	if l.mount, err = mountapi.CreateMount("erofs", options, mountapi.SafeAttributes); err != nil || l.deviceServer.IsZero() {
 		return err
 	}
-	if l.holds, err = f.holdMount.createHold(l.mount); err != nil {
+	if l.holds, err = f.holdMount.createHold(l.mount, virtualFiles); err != nil {
 		f.background.closeMount(l.mount) // Nothing has read it.
 	}
 	return err
