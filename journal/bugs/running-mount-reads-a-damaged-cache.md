@@ -11,6 +11,7 @@
   So the cache, or a dead executor's data directory, could no longer be deleted (K10, K11). A read-only bind mount refuses deletions likewise. Neither stops corruption below the file system, or root, which can lift both.
 - **Failed attempt:** the cache on its own Btrfs with data checksums, in an image on a loop device with direct I/O, as the pool is. [The figures are below.](#a-cache-on-btrfs)
   It turns corruption below the file system into `EIO`, but an overwrite through the file gets a new checksum, and the mount reads it.
+- **Failed attempt:** hashing a mount's segments before its commit, so that at least no commit saves the wrong bytes. [It is below.](#hashing-before-a-commit)
 - **Avoid it** with the copy backend, which hashes each chunk that it copies. A data directory on a file system with data checksums, such as Btrfs, turns corruption below it into read errors.
 - **Test:** `TestRunningMountReadsADamagedSegment` in `test/knownbugs`, as an expected failure.
 
@@ -43,6 +44,28 @@ That was not built, because the image broke three things that hold today:
 - Running mounts hold the one image, so deleting the cache would free no space until the last of them ends, not only the segments that each reads.
 
 A machine without Btrfs or loop devices would keep the bug. A data directory on Btrfs gives the first table's `EIO` without any of these costs.
+
+## Hashing before a commit
+
+In a prototype, each mount began to hash its segments from the disk in the background, and its commit waited for that. One variant skipped a segment that had been hashed within 10 min.
+A sector was zeroed below an ext4 data directory, the segment's pages were dropped, and the run copied the file.
+
+| the sector was zeroed | today | hashed for each mount | at most every 10 min |
+| --- | --- | --- | --- |
+| between a prefetch and the mount | **saved** | `base_damaged` | **saved** |
+| 1 s after the mount | not run | **saved** | not run |
+| warm mount, write, commit and unmount of 500 MB, ms | 85, 83, 84 | 135, 141, 132 | 74, 67, 65 |
+
+The times are medians of seven round trips in each of three alternating runs, on a busy machine, so the first and last columns differ by noise. The disk was an image in the host's memory: on a real one, the middle column adds the time to read the whole workspace.
+
+It was not kept. Only the variant that reads the whole workspace for each run refused the commit, and only for corruption that preceded the mount. With an interval it is a shorter `--cache-scrub-period` for which commits wait.
+A complete check has to know what the run read from the disk:
+
+| record of those reads | why it was not built |
+| --- | --- |
+| Every open, as `--track-reads` records them | It [costs a search 8 to 23%](../tracked-reads.md#recording) before any hash, and has a gap at each restart of the executor. |
+| The segment's resident pages, from `cachestat` or `mincore` | A page that was evicted and read again looks like one that stayed. |
+| A BPF program on additions to the page cache | It would be exact and cost a warm run nothing. But it runs for every file of the machine, needs more privilege, and has the same gap unless it is pinned. It is the next one to try. |
 
 ## Review
 
