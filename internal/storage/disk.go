@@ -44,7 +44,7 @@ func (s *service) measureDisk() error {
 		return fmt.Errorf("measure the free space of %q: %w", s.config.DataDirectory, err)
 	}
 	freeBytes, totalBytes := float64(disk.Bavail)*float64(disk.Bsize), float64(disk.Blocks)*float64(disk.Bsize)
-	s.isDiskFull.Store(freeBytes < min(minFreeBytes, minFreeFraction*totalBytes) || s.replica.Status().IsDiskFull)
+	s.isDiskFull.Store(freeBytes < min(minFreeBytes, minFreeFraction*totalBytes) || s.replica.Status().IsDiskFull || s.replica.IsOverQuota())
 	diskFreeBytes.Set(freeBytes)
 	diskSizeBytes.Set(totalBytes)
 	return nil

@@ -35,6 +35,7 @@ type SpaceGuard struct {
 	maxReserveBytes uint64
 	released        chan struct{}
 	waitingCount    atomic.Int64
+	isOverQuota     atomic.Bool
 }
 
 // NewSpaceGuard returns a guard whose reserve is a file in directory. MaintainReserve allocates it.
@@ -51,6 +52,9 @@ func NewSpaceGuard(lifetime context.Context, fs vfs.FS, directory string, maxRes
 
 // IsWaiting reports whether a write is waiting for free space.
 func (g *SpaceGuard) IsWaiting() bool { return g.waitingCount.Load() > 0 }
+
+// IsOverQuota reports whether the reserve does not fit although the file system reports enough free space, which does not show every quota.
+func (g *SpaceGuard) IsOverQuota() bool { return g.isOverQuota.Load() }
 
 // MaintainReserve allocates the reserve, and again after each release once there is room, until ctx ends.
 func (g *SpaceGuard) MaintainReserve(ctx context.Context) {
@@ -77,14 +81,20 @@ func (g *SpaceGuard) allocateReserve() error {
 	if err != nil {
 		return err
 	}
-	if usage.AvailBytes < reserveFactor*g.getReserveSize(usage) || g.IsWaiting() {
+	if usage.AvailBytes < reserveFactor*g.getReserveSize(usage) {
+		g.isOverQuota.Store(false) // The free space decides.
+		return syscall.ENOSPC
+	} else if g.IsWaiting() {
 		return syscall.ENOSPC
 	}
 	file, err := g.OpenReadWrite(g.reservePath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+	if err == nil {
+		err = errors.Join(file.Preallocate(0, int64(g.getReserveSize(usage))), file.Close())
 	}
-	return errors.Join(file.Preallocate(0, int64(g.getReserveSize(usage))), file.Close())
+	if g.isOverQuota.Store(IsDiskFull(err)); IsDiskFull(err) {
+		_ = g.Remove(g.reservePath) // A partial reserve would take the rest of the quota. The file may not exist.
+	}
+	return err
 }
 
 func (g *SpaceGuard) releaseReserve() {

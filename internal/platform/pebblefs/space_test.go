@@ -92,3 +92,40 @@ func TestWriteUsesTheReserveAndThenWaits(t *testing.T) {
 		require.Equal(t, "abcdefghijk", string(content))
 	})
 }
+
+// quotaDisk reports free space, and refuses to preallocate while isExhausted is set.
+type quotaDisk struct {
+	smallDisk
+	isExhausted atomic.Bool
+}
+
+type exhaustedFile struct{ vfs.File }
+
+func (exhaustedFile) Preallocate(int64, int64) error { return syscall.EDQUOT }
+
+func (d *quotaDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(name, category, options...)
+	if d.isExhausted.Load() {
+		file = exhaustedFile{file}
+	}
+	return file, err
+}
+
+func TestReserveThatDoesNotFitShowsAQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := &quotaDisk{smallDisk: smallDisk{FS: vfs.NewMem()}}
+		disk.freeBytes.Store(100)
+		disk.isExhausted.Store(true)
+		guard := NewSpaceGuard(t.Context(), disk, "/", testReserveBytes)
+		go guard.MaintainReserve(t.Context())
+		synctest.Wait()
+		require.True(t, guard.IsOverQuota())
+		names, err := disk.List("/")
+		require.NoError(t, err)
+		require.Empty(t, names)
+
+		disk.isExhausted.Store(false)
+		time.Sleep(time.Minute)
+		require.False(t, guard.IsOverQuota())
+	})
+}

@@ -362,6 +362,9 @@ func (n *Node) WrapRefusal(refuse http.Handler) http.Handler {
 // GetLoadedLastIndex returns the index of the last entry that Open found in the log. After a crash the state can be far behind it.
 func (n *Node) GetLoadedLastIndex() uint64 { return n.loadedLastIndex }
 
+// IsOverQuota is pebblefs.SpaceGuard.IsOverQuota. New data would then use up the space that deletions and collection need.
+func (n *Node) IsOverQuota() bool { return n.space.IsOverQuota() }
+
 // Status returns the node's current view, without locking.
 func (n *Node) Status() Status {
 	core, applied, isDiskFull := n.status.Load(), n.applied.Load(), n.space.IsWaiting()
