@@ -60,12 +60,10 @@ Commits and checkpoints:
 
 Storage and operations:
 
-- A removal with one emptied and one dead node. A flipped bit in `members.json` together with an old disk.
 - Receipts are not authenticated, so an executor that forges one may keep nodes `recovering` until its workspace is deleted and collected.
-- With a quota of 120 MB on all three nodes, a cluster stopped twice. The fault suite stalled once under heavy load after a stop, a power loss and a pause; its logs were not kept.
+- The fault suite stalled once under heavy load after a stop, a power loss and a pause; its logs were not kept.
 - A duplicated identity that starts within 5 s of an election can release pins once.
 - An executor whose data directory's device number changes, and changes back within seconds, counts as duplicated for 30 s.
-- A snapshot download may end while the sender skips deleted keys for over 3 s.
 - One `cluster add` took 23 s after `declare-lost`.
 - The memory that an accepted commit of 16 MB takes is unmeasured.
 

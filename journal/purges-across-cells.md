@@ -21,6 +21,9 @@ A purge erased only where a record said that the content was. Records were writt
 It has no packs, logs or caches, which the tests in `test/cells` search. Of its 24 default seeds, 6 fail without the mark of a merge, 3 without a stage's ancestry, and 1 without the match by name.
 None fails without the check of the epoch, so that has its own test. The model also found that [`remaining` could stay non-empty](bugs/lost-purge-keeps-remaining-from-emptying.md).
 
+`TestEmptyRemainingMeansThatNoFileOfThreeCellsHasTheContent` does the same on real nodes, with restores from backups, and searches every file and a new backup.
+One of its first four histories found [a sixth way](bugs/purge-of-a-lost-fork-left-its-uploads.md). After that fix, 12 pass.
+
 ## Cost
 
 Two cells of one node each, the copy backend and a busy machine, in three alternating runs. Times are in milliseconds, with the command line's start.

@@ -134,7 +134,7 @@ func (s *service) refuseRevoked(next http.Handler) http.Handler {
 		case denylist.IsBeforeHorizon(peer) && (!isLoaded.Load() || !s.revocations.Load().isReconciled):
 			writer.Header().Set("Connection", "close") // Only a new connection presents a renewed certificate.
 			transport.WriteError(writer, request, apierror.New(apierror.Unavailable,
-				"storage node %q may lack a revocation of %q until it has heard from every cell: wait, or renew that certificate", s.self.Name, peer.Name))
+				"storage node %q may lack a revocation of %q until the cells have compared theirs, which needs every cell and format version 5", s.self.Name, peer.Name))
 		case peer.Role == identity.Storage && denylist.Check(peer) != nil:
 			formerMembers.ServeHTTP(writer, request)
 		default:

@@ -37,6 +37,8 @@ func TestStoppedDataOfEachReleaseOpens(t *testing.T) {
 			committed := f.scanTree(directory)
 			require.NoError(t, os.WriteFile(filepath.Join(directory, "uncommitted"), []byte("2"), 0o644))
 			uncommitted := f.scanTree(directory)
+			location := f.NewPath()
+			backupName := f.createBackup(f.Binary, location)
 
 			f.UpgradeStopped()
 			f.waitForNewestFormatVersion()
@@ -49,6 +51,9 @@ func TestStoppedDataOfEachReleaseOpens(t *testing.T) {
 			require.NoError(t, tree.Compare(source, f.Mount(reader, "deleted", client.MountOptions{}).Path))
 			f.runRelease(reader, 0, "verify")
 			f.waitForEqualStates()
+
+			restored := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, BackupLocation: location, BackupName: backupName})
+			require.NoError(t, tree.CompareListings(committed, f.scanTree(restored.Mount(restored.Executors[0], "ws", client.MountOptions{}).Path)))
 		})
 	}
 }
