@@ -111,3 +111,6 @@ Three storage nodes behind routers, 30 real executors, and about twice the capac
 | the same, leader killed | 678, 746, 509 | 797, 828, 1,014 | 7.5, 7.9, 7.2 | 3.6, 3.6, 1.1 | 3, 3, 6 | 3, 3, 3 |
 | 400 kB, never inline | 176, 155, 145 | 365, 421, 380 | 13.1, 17.7, 17.9 | 0.4, 0.3, 0.3 | 1, 2, 5 | 0, 0, 0 |
 | 50 kB; 25 Mbit/s | 1,292, 1,350, 1,732 | 2,069, 1,802, 2,185 | 7.6, 3.4, 8.0 | 3.3, 3.4, 0.8 | 1, 1, 2 | 1, 1, 0 |
+
+**The gaps that remained came from the end of the signal.** Paced uploads cause few pauses, so it expired, and a new leader never had it. Every waiting commit then went inline at once.
+Now each node takes its log for congested while uploads wait 250 ms for a link that has had a pause. In one run each of 120 s with the leader killed, the longest gap fell from 2.8 to 0.4 s, and the dropped packets from 136,000 to 7,000.

@@ -91,8 +91,8 @@ The budgets sum to over twice the limit, a call above its budget ran alone whate
 - **A capture that lacks memory drops what it has,** and tries again, one at a time. Waiting with half a tree would deadlock, and would hold one of the 32 slots that small commits need.
 - **The estimates are the least that the work takes,** so that nothing is rejected which fitted before. The budgets keep their higher ones, since they only make work wait.
 - **Watches** of one generation share its decoded changes. Charging each watch, as for a listing, would have made each read them from the leader by itself. Only the encoding is charged to each, in a budget of its own.
-  My first version reserved it in the heap until it was sent, and a tester's 16 stalled readers then kept every mount out.
-- **A difference that has yet to be read counts as large,** and is charged once it is known. My first version subtracted the nearest loaded manifest, and a tester's 24 unrelated forks of an empty workspace killed the executor.
+  My first version reserved it in the heap until it was sent, and a tester's 16 stalled readers then kept every mount out. The second held the budget instead, and 40 of them stopped every other watch. It is now held for 2 s.
+- **A difference that has yet to be read counts as large,** and is charged once it is known. My first version subtracted the nearest loaded manifest, and a tester's 24 unrelated forks of an empty workspace killed the executor. They did so again with a reservation of 2 MiB, which is now up to 64.
 - **Mounts stop at 60%, and a copy needs room for its own scan.** With 70%, a tester's 18 copies of 80,000 files were all admitted, and none could be scanned, and so unmounted.
 - The cache retained 256 MB of unused manifests, and 128 MB of frames for peers, under any limit. They now have a quarter and an eighth of it.
 

@@ -12,7 +12,9 @@ const (
 	minTreeBytesPerEntry = 160
 	// A cold view adds the index of its chunks, the plan of their download, and its layers.
 	minViewBytesPerEntry = 720
-	manifestSubject      = "the workspace's manifest"
+	// maxUnknownDifferenceBytes bounds the reservation for a difference that is probably small. A heap with that room survives until the load is cancelled.
+	maxUnknownDifferenceBytes = 64 << 20
+	manifestSubject           = "the workspace's manifest"
 )
 
 // estimateGrowth returns the memory that the requested manifest adds to loaded, which is another generation or empty.
@@ -65,7 +67,7 @@ func (f *Fetcher) estimateLoad(request Request, bytesPerEntry int64) (nearest ma
 	if byteCount = request.estimateGrowth(nearest, bytesPerEntry); isDifferenceKnown {
 		return nearest, byteCount
 	}
-	return nearest, max(byteCount, min(request.estimateGrowth(manifest.Tree{}, bytesPerEntry), 2*memorylimit.MaxSmallBytes))
+	return nearest, max(byteCount, min(request.estimateGrowth(manifest.Tree{}, bytesPerEntry), maxUnknownDifferenceBytes))
 }
 
 // admitView waits until a view of tree, which is the result of the load, fits in memory. It reserves that for the view's first seconds.

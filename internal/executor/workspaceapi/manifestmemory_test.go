@@ -103,21 +103,22 @@ func TestGrowingArchivesDoNotDeadlockBesideAStalledOne(t *testing.T) {
 	}
 }
 
-func TestStalledWatchesHoldOnlyTheirTenantsShare(t *testing.T) {
+func TestStalledWatchHoldsItsTenantsShareOnlyBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const shareBytes = 1 << 20
 		memory, changes := newWatchMemory(prefixShareDivisor*shareBytes), &pb.GenerationChanges{Changes: []*pb.PathChange{{Path: make([]byte, shareBytes/4)}}}
 		acme, other := WithScope(t.Context(), Scope{MountID: "acme"}), WithScope(t.Context(), Scope{MountID: "other"})
+		start := time.Now()
 		release, err := memory.admitChanges(acme, changes)
 		require.NoError(t, err)
-		_, err = memory.admitChanges(acme, changes)
-		require.True(t, apierror.HasCode(err, apierror.Busy), err)
 		_, err = memory.admitChanges(acme, &pb.GenerationChanges{})
 		require.NoError(t, err)
 		_, err = memory.admitChanges(other, changes)
 		require.NoError(t, err)
-		release()
+		require.Zero(t, time.Since(start), "the virtual clock advances only while every goroutine waits")
 		_, err = memory.admitChanges(acme, changes)
 		require.NoError(t, err)
+		require.Equal(t, maxChargedSend, time.Since(start))
+		release()
 	})
 }

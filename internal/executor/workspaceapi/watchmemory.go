@@ -3,6 +3,8 @@ package workspaceapi
 import (
 	"context"
 	"math"
+	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,7 +14,10 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// watchMemory bounds the encoded generations that watches are sending. A watch whose reader stalls holds its part without an end.
+const maxChargedSend = 2 * time.Second
+
+// watchMemory bounds the encoded generations that watches begin to send at once.
+// One whose reader stalls leaves it after maxChargedSend, so that it delays no other watch. Its memory is in the measured heap by then.
 type watchMemory struct{ budget *keyedsemaphore.Shared }
 
 func getWatchCapacity() int64 { return memorylimit.GetCacheBudget(4, 16<<20, math.MaxInt64) }
@@ -38,5 +43,7 @@ func (m watchMemory) admitChanges(ctx context.Context, changes *pb.GenerationCha
 		return nil, err
 	}
 	releaseHeap()
-	return release, nil
+	releaseOnce := sync.OnceFunc(release)
+	timer := time.AfterFunc(maxChargedSend, releaseOnce)
+	return func() { timer.Stop(); releaseOnce() }, nil
 }

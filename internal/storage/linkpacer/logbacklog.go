@@ -16,6 +16,8 @@ const (
 	maxIdleTime = time.Second
 	// logCongestionPeriod follows a backlog, and each pause within such a period. The packs end the backlog at once, so only pauses show that the load goes on.
 	logCongestionPeriod = 5 * time.Second
+	// An upload that waits for maxUploadWait shows a saturated link only within saturationPeriod of a pause. Otherwise the rate is still growing.
+	maxUploadWait, saturationPeriod = 250 * time.Millisecond, 30 * time.Second
 )
 
 // CheckLogCongestion starts a logCongestionPeriod if the streams to most followers have a backlog, and returns IsLogCongested.
@@ -29,6 +31,14 @@ func (p *Pacer) CheckLogCongestion() bool {
 
 func (p *Pacer) prolongLogCongestion() {
 	if p.IsLogCongested() {
+		p.logCongestionTime.Store(new(time.Now()))
+	}
+}
+
+// recordUploadWait starts a logCongestionPeriod if uploads queue for a saturated link. Their content would otherwise return to the log
+// at once, when the period ends or this node becomes the leader.
+func (p *Pacer) recordUploadWait(start time.Time) {
+	if pauseTime := p.pauseTime.Load(); pauseTime != nil && time.Since(*pauseTime) < saturationPeriod && time.Since(start) >= maxUploadWait {
 		p.logCongestionTime.Store(new(time.Now()))
 	}
 }

@@ -41,3 +41,17 @@ func TestLogIsCongestedAfterABacklogToMostFollowers(t *testing.T) {
 		require.False(t, pacer.IsLogCongested())
 	})
 }
+
+func TestUploadsThatQueueAfterAPauseCongestTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := New()
+		pacer.recordUploadWait(time.Now().Add(-maxUploadWait))
+		require.False(t, pacer.IsLogCongested())
+		pacer.adjustRate(true, tickInterval)
+		pacer.recordUploadWait(time.Now())
+		require.False(t, pacer.IsLogCongested())
+		time.AfterFunc(maxUploadWait, func() { pacer.isPaused.Store(false) })
+		require.NoError(t, (&transfer{ctx: t.Context(), pacer: pacer, direction: &pacer.ingress}).prepay(pieceBytes))
+		require.True(t, pacer.IsLogCongested())
+	})
+}

@@ -72,6 +72,8 @@ type Pacer struct {
 	isPaused          atomic.Bool
 	wakeup            chan struct{}
 	logCongestionTime atomic.Pointer[time.Time]
+	// pauseTime is when the last pause began, or nil.
+	pauseTime atomic.Pointer[time.Time]
 	// congestionTime and congestedThroughput are used only by Run.
 	congestionTime      time.Time
 	congestedThroughput float64
@@ -137,6 +139,7 @@ func (p *Pacer) adjustRate(isCongested bool, elapsed time.Duration) (throughput 
 	case isCongested:
 		if p.congestionTime = time.Now(); !wasPaused {
 			congestionCount.Inc()
+			p.pauseTime.Store(new(time.Now()))
 			p.prolongLogCongestion()
 			if average := max(p.egress.throughput, p.ingress.throughput); average > minRate/2 {
 				p.congestedThroughput = max(average, congestedDecay*p.congestedThroughput)
@@ -214,6 +217,7 @@ func (t *transfer) waitForPiece(byteCount int) error {
 // prepay waits for the start of a body that its sender holds back until it is read.
 func (t *transfer) prepay(contentLength int64) error {
 	t.pacer.startTicks()
+	defer t.pacer.recordUploadWait(time.Now())
 	t.class, t.prepaidBytes = bulkClass, int(min(contentLength, maxPrepaidBytes))
 	return t.waitForLimiter(t.prepaidBytes)
 }
