@@ -279,15 +279,16 @@ func TestCopyBackendRefusesASizeLimit(t *testing.T) {
 }
 
 // The writes are accepted, and fail in the background. No executor runs between that and the reboot, so only the reboot's fence is left.
+// An orderly stop must not lift it. AcceptTornFiles does, and saves the files as they read then.
 func TestLostWritesAreDetectedAfterAReboot(t *testing.T) {
 	for _, isOrderly := range []bool{true, false} {
 		t.Run(fmt.Sprint("orderly=", isOrderly), func(t *testing.T) {
 			cluster, executor, d := startOnSmallDisk(t, testcluster.Overlay)
 			mount := cluster.Mount(executor, "ws", client.MountOptions{})
 			executor.Kill()
-			heal := failPoolWrites(t, executor, d)
-			require.NoError(t, os.WriteFile(mount.Path+"/large", bytes.Repeat(fillBlock, 32<<20/len(fillBlock)), 0o644))
-			require.Error(t, exec.Command("sync", mount.Path+"/large").Run())
+			heal, content := failPoolWrites(t, executor, d), bytes.Repeat(fillBlock, 32<<20/len(fillBlock))
+			writeErr := os.WriteFile(mount.Path+"/large", content, 0o644) // The pool's periodic commit can make it refuse writes at any time.
+			require.Error(t, errors.Join(writeErr, exec.Command("sync", mount.Path+"/large").Run()))
 			heal()
 			_ = exec.Command("sync", "--file-system", mount.Path).Run() // It fails if the pool has stopped.
 			if !isOrderly {
@@ -303,7 +304,11 @@ func TestLostWritesAreDetectedAfterAReboot(t *testing.T) {
 			_, err := executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
 			require.ErrorIs(t, err, client.ErrBaseDamaged)
 			require.ErrorContains(t, err, "its machine or file system has restarted")
-			require.NoError(t, executor.Client.Unmount(t.Context(), mount.Path, client.UnmountOptions{Discard: true}))
+			actual, _ := os.ReadFile(mount.Path + "/large") // The file may be lost as a whole.
+			require.False(t, bytes.Equal(content, actual), "the fixture has lost no write")
+			_, err = executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{AcceptTornFiles: true})
+			require.NoError(t, err)
+			testcluster.RunTool(t, "diff", "-r", mount.Path, cluster.Mount(executor, "ws", client.MountOptions{}).Path)
 		})
 	}
 }
