@@ -94,7 +94,7 @@ func (s *Session) checkOriginalCannotCommit(ctx context.Context) {
 		if original.isLost() && err == nil {
 			operation.Outcome = history.Unknown // It may have lost its changes. If it made a generation, that has no creator.
 		}
-		if s.History.AddOperation(operation); err != nil && !isRetryable(err) && !errors.Is(err, client.ErrSuperseded) && !errors.Is(err, client.ErrConflict) {
+		if s.History.AddOperation(operation); err != nil && !isRetryable(err) && !errors.Is(err, client.ErrSuperseded) {
 			original.reportFailure("commit of a copy", err)
 		}
 	}
