@@ -8,10 +8,15 @@ import (
 	"slices"
 
 	"github.com/anishathalye/porcupine"
+
+	"github.com/quillfern/snapws/client"
 )
 
 // A workspace of transactions has RegisterCount files that always exist, and one directory with up to ItemCount names.
 const RegisterCount, ItemCount = 6, 3
+
+// The directories of such a workspace.
+const RegisterDirectory, ItemDirectory, TokenDirectory = "registers", "items", "tokens"
 
 // TransactionState is the content of such a workspace. A register has the token of its last writer, and is empty at first.
 type TransactionState struct {
@@ -32,6 +37,12 @@ type Transaction struct {
 	// Writes has the registers that it set to Token, and Items the names that it created or deleted.
 	Writes []int
 	Items  map[int]bool
+
+	// These generations are the mount's first base, its base at the last read, its last base, and the result of an accepted commit.
+	MountGeneration, ReadGeneration, BaseGeneration, CommitGeneration uint64
+	// Conflicts are those of a refusal. IsExact says that the mount did not count every tracked path as read afterwards.
+	Conflicts []client.Conflict
+	IsExact   bool
 }
 
 func (t *Transaction) String() string {
@@ -75,8 +86,16 @@ func (h *History) CountTransactions() map[Outcome]int {
 	return counts
 }
 
+// HasAcceptedWriter reports whether a transaction that began after startEvent has committed writes.
+func (h *History) HasAcceptedWriter(startEvent int64) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.ContainsFunc(h.transactions, func(t *Transaction) bool { return t.Start > startEvent && t.Outcome == Succeeded && t.HasWrites() })
+}
+
 // CheckTransactions requires a serial order of the accepted transactions that agrees with real time, their reads, and the final state.
-// It uses no generation that the system has reported. appliedTokens are the files of tokens that the final generation has.
+// That order uses no generation that the system has reported. It also requires a cause for each refusal.
+// appliedTokens are the files of tokens that the final generation has.
 func (h *History) CheckTransactions(final TransactionState, appliedTokens []string) error {
 	finalRead := &Transaction{Token: "the final read", Start: h.CountEvent(), Outcome: Succeeded, Reads: map[int]string{}, Listing: &final.HasItem}
 	for index, value := range final.Registers {
@@ -87,11 +106,11 @@ func (h *History) CheckTransactions(final TransactionState, appliedTokens []stri
 	defer h.mutex.Unlock()
 	var violations []error
 	var calls []porcupine.Operation
-	appliedCount := 0
+	var applied []*Transaction
 	for _, t := range append(slices.Clip(h.transactions), finalRead) {
 		isApplied := slices.Contains(appliedTokens, t.Token)
 		if isApplied {
-			appliedCount++
+			applied = append(applied, t)
 		}
 		switch {
 		case t.Outcome == Unknown && isApplied:
@@ -102,8 +121,13 @@ func (h *History) CheckTransactions(final TransactionState, appliedTokens []stri
 			calls = append(calls, porcupine.Operation{Input: t, Call: t.Start, Return: t.End})
 		}
 	}
-	if appliedCount != len(appliedTokens) {
-		violations = append(violations, fmt.Errorf("%d transactions were applied, and only %d of those asked for a commit", len(appliedTokens), appliedCount))
+	if len(applied) != len(appliedTokens) {
+		violations = append(violations, fmt.Errorf("%d transactions were applied, and only %d of those asked for a commit", len(appliedTokens), len(applied)))
+	}
+	for _, t := range h.transactions {
+		if t.Outcome == Refused {
+			violations = append(violations, t.checkRefusal(applied))
+		}
 	}
 	return errors.Join(append(violations, checkSerialOrder(calls))...)
 }

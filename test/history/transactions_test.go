@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
 )
 
 func TestTransactionCheckerFindsPlantedAnomalies(t *testing.T) {
 	type reads = map[int]string
-	noItems := &[ItemCount]bool{}
+	noItems, conflicts := &[ItemCount]bool{}, []client.Conflict{{Path: "registers/0", Generation: 2}}
 	// The first transaction has read register 1 and the items, and written register 0 and item 0. The second overlaps it, unless it is late.
 	for name, test := range map[string]struct {
 		second            Transaction
@@ -17,7 +19,7 @@ func TestTransactionCheckerFindsPlantedAnomalies(t *testing.T) {
 	}{
 		"serial":                {second: Transaction{Outcome: Succeeded, Reads: reads{0: "first"}, Writes: []int{1}}, isApplied: true},
 		"in the other order":    {second: Transaction{Outcome: Succeeded, Reads: reads{0: ""}, Writes: []int{2}}, isApplied: true},
-		"refused write skew":    {second: Transaction{Outcome: Refused, Reads: reads{0: ""}, Writes: []int{1}}},
+		"refused write skew":    {second: Transaction{Outcome: Refused, Reads: reads{0: ""}, Writes: []int{1}, MountGeneration: 1, Conflicts: conflicts}},
 		"write skew":            {Transaction{Outcome: Succeeded, Reads: reads{0: ""}, Writes: []int{1}}, false, true, "not serializable"},
 		"unreported write skew": {Transaction{Outcome: Unknown, Reads: reads{0: ""}, Writes: []int{1}}, false, true, "not serializable"},
 		"phantom":               {Transaction{Outcome: Succeeded, Listing: noItems, Items: map[int]bool{1: true}}, false, true, "not serializable"},

@@ -14,11 +14,9 @@ import (
 	"github.com/quillfern/snapws/test/history"
 )
 
-const registerDirectory, itemDirectory, tokenDirectory = "registers", "items", "tokens"
-
 // GenerateTransactionTree fills root with the first generation of a workspace for PlayTransaction.
 func GenerateTransactionTree(root string) (err error) {
-	for _, name := range []string{registerDirectory, itemDirectory, tokenDirectory} {
+	for _, name := range []string{history.RegisterDirectory, history.ItemDirectory, history.TokenDirectory} {
 		err = errors.Join(err, os.Mkdir(filepath.Join(root, name), 0o755))
 	}
 	for index := range history.RegisterCount {
@@ -28,7 +26,7 @@ func GenerateTransactionTree(root string) (err error) {
 }
 
 func getRegisterPath(root string, index int) string {
-	return filepath.Join(root, registerDirectory, strconv.Itoa(index))
+	return filepath.Join(root, history.RegisterDirectory, strconv.Itoa(index))
 }
 
 func listNames(directory string) (names []string, _ error) {
@@ -40,7 +38,7 @@ func listNames(directory string) (names []string, _ error) {
 }
 
 func listItems(root string) (hasItem [history.ItemCount]bool, _ error) {
-	names, err := listNames(filepath.Join(root, itemDirectory))
+	names, err := listNames(filepath.Join(root, history.ItemDirectory))
 	for index := range hasItem {
 		hasItem[index] = slices.Contains(names, strconv.Itoa(index))
 	}
@@ -49,7 +47,7 @@ func listItems(root string) (hasItem [history.ItemCount]bool, _ error) {
 
 // ReadTransactionTree returns the arguments of History.CheckTransactions from a mount at root.
 func ReadTransactionTree(root string) (state history.TransactionState, tokens []string, err error) {
-	tokens, tokensErr := listNames(filepath.Join(root, tokenDirectory))
+	tokens, tokensErr := listNames(filepath.Join(root, history.TokenDirectory))
 	state.HasItem, err = listItems(root)
 	for index := range state.Registers {
 		data, readErr := os.ReadFile(getRegisterPath(root, index))
@@ -69,11 +67,13 @@ func (d *Driver) PlayTransaction(ctx context.Context, workspace string, globs ..
 	s := &Session{Driver: d, workspace: workspace, path: d.NewPath(), mustBeComplete: true}
 	t := transaction{s, &history.Transaction{Token: filepath.Base(s.path), Start: d.History.CountEvent(), Reads: map[int]string{}, Items: map[int]bool{}}}
 	defer s.removeMount(ctx)
-	isMounted := t.runStep("mount", func() error {
+	defer s.checkSymptomIsReported(ctx)
+	isMounted := t.runStep("mount", t.reportFailure, func() error {
 		s.readFaultCounts()
 		return s.runCall(ctx, &history.Operation{}, func(ctx context.Context) error {
 			mount, err := s.Executor.Client.Mount(ctx, workspace, s.path, client.MountOptions{TrackReads: globs})
 			s.adoptMount(mount)
+			t.record.MountGeneration, t.record.BaseGeneration = mount.Generation, mount.Generation
 			return err
 		})
 	})
@@ -83,41 +83,43 @@ func (d *Driver) PlayTransaction(ctx context.Context, workspace string, globs ..
 	}
 	registers, listsItems := d.Random.Perm(history.RegisterCount)[:1+d.Random.IntN(3)], d.Random.IntN(3) == 0
 	read := func() error { return t.readFiles(registers, listsItems) }
-	if !t.runStep("read", read) {
+	if !t.runStep("read", t.reportFileFailure, read) {
 		return
 	}
 	if d.sleepBriefly(); d.Random.IntN(4) == 0 {
-		if !t.runStep("rebase", func() error { return t.rebase(ctx) }) || d.Random.IntN(2) == 0 && !t.runStep("read", read) {
+		if !t.runStep("rebase", t.reportFailure, func() error { return t.rebase(ctx) }) || d.Random.IntN(2) == 0 && !t.runStep("read", t.reportFileFailure, read) {
 			return
 		}
 	}
-	if d.Random.IntN(6) == 0 || t.runStep("write", t.writeFiles) {
+	if d.Random.IntN(6) == 0 || t.runStep("write", t.reportFileFailure, t.writeFiles) {
 		t.finish(ctx)
 	}
 }
 
 // runStep returns false if the transaction cannot go on. A read may be wrong after damage to the cache.
-func (t transaction) runStep(name string, step func() error) bool {
+func (t transaction) runStep(name string, report func(action string, err error) bool, step func() error) bool {
 	defer t.Executor.useFiles()()
 	if len(t.record.Steps) > 0 && t.isLost() {
 		return false
 	}
 	t.record.Steps = append(t.record.Steps, name)
 	err := step()
-	if err != nil && !isRetryable(err) && !t.mayHaveDamagedBase() {
-		t.reportFailure(name+" of a transaction", err)
+	if err != nil && !isRetryable(err) {
+		report(name+" of a transaction", err)
 	}
 	return err == nil && !t.mayHaveDamagedBase()
 }
 
 func (t transaction) rebase(ctx context.Context) error {
 	return t.runCall(ctx, &history.Operation{}, func(ctx context.Context) error {
-		_, err := t.Executor.Client.Rebase(ctx, t.path, client.RebaseOptions{})
+		result, err := t.Executor.Client.Rebase(ctx, t.path, client.RebaseOptions{})
+		t.record.BaseGeneration = result.Generation
 		return err
 	})
 }
 
 func (t transaction) readFiles(registers []int, listsItems bool) error {
+	t.record.ReadGeneration = t.record.BaseGeneration
 	for _, index := range registers {
 		data, err := os.ReadFile(getRegisterPath(t.path, index))
 		if t.record.Reads[index] = string(data); err != nil {
@@ -137,7 +139,7 @@ func (t transaction) writeFiles() (err error) {
 	token, temporaryPath := []byte(t.record.Token), filepath.Join(t.path, "temporary")
 	if listing := t.record.Listing; listing != nil {
 		index := t.Random.IntN(history.ItemCount)
-		path := filepath.Join(t.path, itemDirectory, strconv.Itoa(index))
+		path := filepath.Join(t.path, history.ItemDirectory, strconv.Itoa(index))
 		// After a rebase the listing can be outdated, and the commit must then be refused whatever this does.
 		if t.record.Items[index] = !listing[index]; listing[index] {
 			err = os.RemoveAll(path)
@@ -149,14 +151,15 @@ func (t transaction) writeFiles() (err error) {
 		t.record.Writes = append(t.record.Writes, index)
 		err = errors.Join(err, os.WriteFile(temporaryPath, token, 0o644), os.Rename(temporaryPath, getRegisterPath(t.path, index)))
 	}
-	return errors.Join(err, os.WriteFile(filepath.Join(t.path, tokenDirectory, t.record.Token), nil, 0o644))
+	return errors.Join(err, os.WriteFile(filepath.Join(t.path, history.TokenDirectory, t.record.Token), nil, 0o644))
 }
 
 // finish asks for the verdict on the transaction, in one of the three ways that give one.
 func (t transaction) finish(ctx context.Context) {
 	options := client.CommitOptions{Message: t.record.Token, RequestID: chooseOne(t.Random, "", t.record.Token)}
 	name, request := "commit", func(ctx context.Context) error {
-		_, err := t.Executor.Client.Commit(ctx, t.path, options)
+		result, err := t.Executor.Client.Commit(ctx, t.path, options)
+		t.record.CommitGeneration = result.Generation
 		return err
 	}
 	switch choice := t.Random.IntN(4); {
@@ -167,7 +170,7 @@ func (t transaction) finish(ctx context.Context) {
 		}
 	case choice == 0:
 		var proposal client.CheckpointResult
-		if !t.runStep("propose", func() error {
+		if !t.runStep("propose", t.reportFailure, func() error {
 			return t.runCall(ctx, &history.Operation{}, func(ctx context.Context) (err error) {
 				proposal, err = t.Executor.Client.Checkpoint(ctx, t.path, client.CheckpointOptions{Propose: true, TTL: time.Hour})
 				return err
@@ -177,7 +180,8 @@ func (t transaction) finish(ctx context.Context) {
 		}
 		options.RequestID = t.record.Token
 		name, request = "merge", func(ctx context.Context) error {
-			_, err := chooseOne(t.Random, t.Peers...).Client.Merge(ctx, t.workspace, client.MergeOptions{Checkpoint: proposal.ID, Commit: options})
+			result, err := chooseOne(t.Random, t.Peers...).Client.Merge(ctx, t.workspace, client.MergeOptions{Checkpoint: proposal.ID, Commit: options})
+			t.record.CommitGeneration = result.Generation
 			return err
 		}
 	}
@@ -187,11 +191,23 @@ func (t transaction) finish(ctx context.Context) {
 	operation := &history.Operation{}
 	err := t.resolveCall(ctx, operation, t.isLost, request)
 	t.record.Steps = append(t.record.Steps, strings.TrimSpace(name+" "+string(client.GetCode(err))))
-	if t.record.Outcome, t.record.End = operation.Outcome, t.History.CountEvent(); t.isLost() {
-		t.record.Outcome = history.Unknown
+	t.record.Outcome, t.record.End, t.record.Conflicts = operation.Outcome, t.History.CountEvent(), operation.Conflicts
+	t.record.IsExact = operation.Outcome == history.Refused && t.isTrackingExact(ctx)
+	if t.isLost() {
+		t.record.Outcome, t.record.CommitGeneration = history.Unknown, 0
 	}
 	t.History.AddTransaction(t.record)
 	if err != nil && !isRetryable(err) && operation.Outcome != history.Refused {
 		t.reportFailure(t.record.String(), err)
 	}
+}
+
+// isTrackingExact is false if the executor does not answer. A mount that counts every match as read never becomes exact again.
+func (t transaction) isTrackingExact(ctx context.Context) (isExact bool) {
+	_ = t.runCall(ctx, &history.Operation{}, func(ctx context.Context) error {
+		mounts, err := t.Executor.Client.ListMounts(ctx)
+		isExact = slices.ContainsFunc(mounts, func(mount client.Mount) bool { return mount.Path == t.path && mount.ReadTracking != "all" })
+		return err
+	})
+	return isExact
 }
