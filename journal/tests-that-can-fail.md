@@ -17,3 +17,26 @@ The first longer runs failed on correct behavior, at first in 2 of 7. Release 7 
 
 The workload had a gap too. After a `commit --abort` with an unknown outcome, a job sent a plain `commit`, and the checker required the dropped precondition of it.
 That failed 3 of 13 runs on a disk, where the abort's sync outlasts a short timeout. The job now repeats its options.
+
+## Repairs
+
+Each planted bug was built with `-overlay`, and run once with seed 1.
+
+| test | repair | planted bug | result |
+| --- | --- | --- | --- |
+| `TestWritebackErrorOfThePoolBelongsToTheMountsThatWereOpen` | It is the overlay variant that had been lost. | A new mount in the pool does not clear an old error. | The later mount is `base_damaged`. |
+| `TestLostWritesAreDetectedAfterAReboot` | It requires that a write was lost, the reboot's message, and that `--accept-torn-files` saves what the mount shows. | No fence after a reboot. An orderly stop lifts the fence. | Both cases fail; the orderly one fails. |
+| the losing copy of a checkpoint | It must get `superseded`. | Storage and the executor say `conflict`. | 8 violations in 26 s. |
+| refused transactions | Each conflict needs a path that the run depends on, and an unseen generation that changed it. After damage to the cache, a failed read must be one that the executor reports. | Exact tracking counts every match as read. | "neither read nor written". |
+| accepted transactions | One with writes must be accepted after the last fault. | Every commit with tracked reads is `busy`. | The wait times out. |
+| every kind of fault | The test goes on until each was injected. CI builds the executable with a movable clock. | The executor panics when it loses its device server under load. | It fails at the 25th fault. |
+| the catch-up | It is on in `startSuite`, for commits of any size: 11 to 235 times a test. | It dereferences nil. | The executors exit. |
+| the simulator's fence | The real `FenceHoldings` runs, and the model expects `base_expired`. | `valid mounts after an override` in `test/mutate`. | `TestOverrideFencesEarlierMounts` fails. |
+| `TestBusyNodeDoesNotHideAnOutage` | [See the bug.](bugs/busy-node-hides-an-outage.md) | The previous code. | It fails. |
+
+The checker of refusals found [one bug of the product](bugs/stale-listing-names-an-old-generation.md). The simulator showed that a repeat of an `OpenMount` is refused after a fence, which is intended.
+
+## Why the race stage injects only 16 faults
+
+A killed storage node replays its log from the last flush of its state, which is the whole run's. With every kind of fault and the race detector, on six busy cores, one restart of the cluster took 104 s, against a timeout of 120 s.
+Without the detector the slowest recovery of 20 runs took 25 s. So the other tagged stage injects every kind, and the race stage keeps its length.

@@ -57,6 +57,8 @@ type suite struct {
 
 	isStopping atomic.Bool
 	workers    sync.WaitGroup
+	// catchUpCount counts the generations that executors began to fetch without a mount.
+	catchUpCount atomic.Int64
 
 	// claimed holds the nodes that this round's faults act on, and targets those of the last fault.
 	claimed, targets []*node
@@ -90,9 +92,14 @@ func startSuite(t *testing.T, config suiteConfig) *suite {
 	for _, n := range s.cluster.ListNodes() {
 		s.prepareNode(n)
 	}
-	// The suite's small workspaces mount incomplete, and their background downloads start up to 2 s late.
+	// The suite's small workspaces mount incomplete, and their background downloads start up to 2 s late. Small commits cause a catch-up.
 	for _, executor := range s.cluster.Executors {
-		executor.SetOverrides(map[string]int64{"cache.min-planned-bytes": 8 << 10})
+		executor.EnableCatchUp()
+		executor.SetOverrides(map[string]int64{"cache.min-planned-bytes": 8 << 10, "catch-up.min-bytes": 1})
+		executor.HandleAt("catch-up.pinned", func(context.Context, string) error {
+			s.catchUpCount.Add(1)
+			return nil
+		})
 		executor.HandleAt("fetch.before-completion", func(ctx context.Context, _ string) error {
 			testcluster.Sleep(ctx, time.Duration(rand.IntN(3))*time.Second)
 			return nil
@@ -206,47 +213,67 @@ func (s *suite) sleepRandomly(minimum, maximum time.Duration) {
 	time.Sleep(minimum + time.Duration(s.random.Int64N(int64(maximum-minimum))))
 }
 
-// injectFaults injects up to three overlapping faults in each round, until isDone.
-// It goes through shuffled copies of kinds, so that even a short run has most of them.
+// injectFaults injects rounds of faults until isDone. It goes through shuffled copies of kinds, so that even a short run has most of them.
 func (s *suite) injectFaults(kinds []fault, maxHoldTime time.Duration, isDone func() bool) {
-	var queue []fault
-	for !isDone() && !s.hasGivenUp() {
-		var heals []func()
-		for range 1 + s.random.IntN(3) {
-			if len(queue) == 0 {
-				queue = slices.Clone(kinds)
-				s.random.Shuffle(len(queue), func(left, right int) { queue[left], queue[right] = queue[right], queue[left] })
-			}
-			kind := queue[0]
-			s.targets, s.isDeferred = nil, false
-			heal := kind.inject(s)
-			if s.isDeferred {
-				s.logEvent("%s is deferred to the next round", kind.name)
-				break
-			}
-			if queue = queue[1:]; heal == nil {
-				s.logEvent("%s is skipped: it has no target", kind.name)
-			} else {
-				heals = append(heals, heal)
-				s.faultCounts[kind.name]++
-				s.logEvent("%s %s", kind.name, joinNames(s.targets))
-				s.sleepRandomly(0, maxHoldTime/8)
-			}
+	for queue := []fault(nil); !isDone() && !s.hasGivenUp(); {
+		queue = s.injectRound(kinds, queue, maxHoldTime)
+	}
+}
+
+// injectMissingFaults goes on until each of kinds has been injected.
+func (s *suite) injectMissingFaults(kinds []fault, maxHoldTime time.Duration) {
+	for missing := slices.Clone(kinds); !s.hasGivenUp(); {
+		if missing = slices.DeleteFunc(missing, func(kind fault) bool { return s.faultCounts[kind.name] > 0 }); len(missing) == 0 {
+			return
 		}
-		if s.claimed = nil; len(heals) == 0 {
-			continue
+		previousCount := s.countFaults()
+		testcluster.WaitUntil(s.t, fmt.Sprintf("one of the %d missing faults has a target", len(missing)), func() bool {
+			if s.injectRound(missing, nil, maxHoldTime); s.countFaults() == previousCount {
+				s.waitForRecovery() // A node that lost data keeps others from being targets until it is seen ready.
+			}
+			return s.countFaults() > previousCount || s.hasGivenUp()
+		})
+	}
+}
+
+// injectRound injects up to three overlapping faults from queue, heals them, and returns the rest. It refills an empty queue from kinds.
+func (s *suite) injectRound(kinds, queue []fault, maxHoldTime time.Duration) []fault {
+	var heals []func()
+	for range 1 + s.random.IntN(3) {
+		if len(queue) == 0 {
+			queue = slices.Clone(kinds)
+			s.random.Shuffle(len(queue), func(left, right int) { queue[left], queue[right] = queue[right], queue[left] })
 		}
-		s.sleepRandomly(maxHoldTime/8, maxHoldTime)
-		for _, index := range s.random.Perm(len(heals)) {
-			heals[index]()
-			s.sleepRandomly(0, maxHoldTime/16)
+		kind := queue[0]
+		s.targets, s.isDeferred = nil, false
+		heal := kind.inject(s)
+		if s.isDeferred {
+			s.logEvent("%s is deferred to the next round", kind.name)
+			break
 		}
-		s.logEvent("healed")
-		// In the other rounds, the next faults meet nodes that are still recovering.
-		if s.random.IntN(4) != 0 {
-			s.waitForRecovery()
+		if queue = queue[1:]; heal == nil {
+			s.logEvent("%s is skipped: it has no target", kind.name)
+		} else {
+			heals = append(heals, heal)
+			s.faultCounts[kind.name]++
+			s.logEvent("%s %s", kind.name, joinNames(s.targets))
+			s.sleepRandomly(0, maxHoldTime/8)
 		}
 	}
+	if s.claimed = nil; len(heals) == 0 {
+		return queue
+	}
+	s.sleepRandomly(maxHoldTime/8, maxHoldTime)
+	for _, index := range s.random.Perm(len(heals)) {
+		heals[index]()
+		s.sleepRandomly(0, maxHoldTime/16)
+	}
+	s.logEvent("healed")
+	// In the other rounds, the next faults meet nodes that are still recovering.
+	if s.random.IntN(4) != 0 {
+		s.waitForRecovery()
+	}
+	return queue
 }
 
 // hasGivenUp lets a long run go on after a few violations, so that it can find others.
@@ -302,6 +329,7 @@ func (s *suite) checkHistory() error {
 	s.stopWorkers()
 	s.logEvent("%d faults: %v", s.countFaults(), s.faultCounts)
 	s.logEvent("operations: %v", s.history.CountOutcomes())
+	s.logEvent("%d catch-ups", s.catchUpCount.Load())
 	for _, executor := range s.cluster.Executors {
 		s.logEvent("%s had %d incomplete mounts", executor.Name, s.executors[executor].IncompleteMountCount.Load())
 	}

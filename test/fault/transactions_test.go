@@ -48,6 +48,12 @@ func (s *suite) startTransactionWorkers() {
 	}
 }
 
+// waitForAcceptedTransaction detects a system that refuses every transaction, which would be serializable.
+func (s *suite) waitForAcceptedTransaction() {
+	startEvent := s.history.CountEvent()
+	testcluster.WaitUntil(s.t, "a transaction with writes is accepted", func() bool { return s.hasGivenUp() || s.history.HasAcceptedWriter(startEvent) })
+}
+
 // checkTransactions follows checkHistory.
 func (s *suite) checkTransactions() {
 	s.logEvent("transactions: %v", s.history.CountTransactions())

@@ -187,6 +187,9 @@ func (c *Cluster) AddNode(process *devcluster.Node) *Node {
 	return node
 }
 
+// EnableCatchUp restores the product's default from the node's next start: it fetches large commits without a mount.
+func (n *Node) EnableCatchUp() { n.Environment = append(n.Environment, "SNAPWS_NO_CATCH_UP=false") }
+
 // ListNodes returns the storage nodes, the executors and then the gateways.
 func (c *Cluster) ListNodes() []*Node { return slices.Concat(c.Storage, c.Executors, c.Gateways) }
 

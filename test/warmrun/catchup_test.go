@@ -17,7 +17,7 @@ import (
 func TestLargeCommitOfARecentWorkspaceIsFetchedWithoutAMount(t *testing.T) {
 	f := startFixture(t, 2)
 	f.executor.Stop()
-	f.executor.Environment = append(f.executor.Environment, "SNAPWS_NO_CATCH_UP=false")
+	f.executor.EnableCatchUp()
 	f.executor.Restart()
 	f.editFile()
 	f.editFile()
