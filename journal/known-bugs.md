@@ -53,7 +53,6 @@ Commits and checkpoints:
 
 - A rerun's commit is admitted on all of its paths, so it can cost the holder of another path a third execution (X20).
 - On 6d97976, after an expired lease, `rebase --merge union` conflicted on a file that the mount had committed before, because the common ancestor was collected.
-- Two jobs on private branches each moved one tracked file into `memory/`, and `union` joined both copies. The deletions are private, so the merge sees two new files. A tester saw it once.
 - Jobs conflicted once on `node_modules` below another ignored directory.
 - After one failed `Put`, Go may refuse a `tar.Reader` or a reset `bufio.Reader` that has new content.
 - After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.

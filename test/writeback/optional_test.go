@@ -150,3 +150,14 @@ func TestOrdinaryWorkIsSavedBesideAConcurrentCommit(t *testing.T) {
 		}
 	})
 }
+
+func TestFileThatTwoBranchesMovedToASharedPathConflicts(t *testing.T) {
+	runGitScenario(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newIgnoringWorkspace(t, cluster, "dist/", "seq 3 > plan.md")
+		w.change("mkdir -p memory; git add -A; git commit -q --allow-empty -m Plan")
+		const move = "; git mv plan.md memory/plan.md; git commit -qm Move; "
+		r := w.mount(0, "git switch -qc own"+move+"echo own >> memory/plan.md")
+		w.change("git switch -qc other" + move + "sed -i /2/d memory/plan.md")
+		require.Equal(t, []string{"memory/plan.md"}, listConflictPaths(r.failCommit(plain, client.ErrConflict)))
+	})
+}

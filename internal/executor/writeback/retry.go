@@ -288,6 +288,13 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 		return content, markHeadMoved(err)
 	})
 	m.YieldsOutputs = l.optional.SavesCacheFiles
+	// The head does not show a deletion in a private checkout, so none conflicts with upstream's.
+	isPrivateTarget := map[string]bool{}
+	for _, move := range l.moves {
+		if l.private.Reasons[move.Source] == changeset.ReasonPrivateCheckout && l.outputs.IsSource(l.capture.Tree.Get(move.Target)) {
+			isPrivateTarget[move.Target] = true
+		}
+	}
 	for change := range l.changes.All() {
 		switch path := change.After.Path; {
 		case l.isGitChange(change):
@@ -298,6 +305,8 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 			m.Unresolved[path] = "an earlier merge may have omitted this output, so its common ancestor is unknown"
 		case !l.isStale(head, path):
 			m.Entries[path] = change.After
+		case isPrivateTarget[path] && !change.Before.Exists() && tree.Get(path).Exists() && !tree.Get(path).HasSameContent(change.After):
+			m.Unresolved[path] = "both sides created it, and may have moved the same tracked file there on their private branches"
 		default:
 			if err := m.MergeChange(ctx, change); err != nil {
 				return nil, err
