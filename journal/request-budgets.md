@@ -89,9 +89,9 @@ The budgets sum to over twice the limit, a call above its budget ran alone whate
 - **The cgroup's limit, not `GOMEMLIMIT`.** That is a soft limit, so work above it succeeds today, and must not be rejected.
 - **Thresholds rise towards the commit.** With one threshold, the captures that wait for their commits would fill it, and no commit could start.
 - **A capture that lacks memory drops what it has,** and tries again, one at a time. Waiting with half a tree would deadlock, and would hold one of the 32 slots that small commits need.
-- **The estimates are the least that the work takes,** so that nothing is rejected which fitted before. The budgets keep their higher ones, since they only make work wait.
+- **The estimates are the least that the work takes,** so that little is rejected which fitted before. The budgets keep their higher ones, since they only make work wait.
 - **Watches** of one generation share its decoded changes. Charging each watch, as for a listing, would have made each read them from the leader by itself. Only the encoding is charged to each, in a budget of its own.
-  My first version reserved it in the heap until it was sent, and a tester's 16 stalled readers then kept every mount out. The second held the budget instead, and 40 of them stopped every other watch. It is now held for 2 s.
+  My first version reserved it in the heap until it was sent, and a tester's 16 stalled readers then kept every mount out. The second held the budget instead, and 40 of them stopped every other watch. The third held it for 2 s, and their encodings filled the heap. It is now released only while the heap is small, so [stalled readers can still delay others](bugs/stalled-watches-delay-other-calls.md).
 - **A difference that has yet to be read counts as large,** and is charged once it is known. My first version subtracted the nearest loaded manifest, and a tester's 24 unrelated forks of an empty workspace killed the executor. They did so again with a reservation of 2 MiB, which is now up to 64.
 - **Mounts stop at 60%, and a copy needs room for its own scan.** With 70%, a tester's 18 copies of 80,000 files were all admitted, and none could be scanned, and so unmounted.
 - The cache retained 256 MB of unused manifests, and 128 MB of frames for peers, under any limit. They now have a quarter and an eighth of it.
@@ -101,7 +101,9 @@ The budgets sum to over twice the limit, a call above its budget ran alone whate
 | executor under 512 MiB; one run each | before | after |
 | --- | --- | --- |
 | import of 1,990,000 entries; mount of them | killed; killed | `limit_exceeded` |
-| export, `put`, watch and restore of them | succeed | succeed |
+| export, `put` and restore of them | succeed | succeed |
+| a watch of that generation | succeeds, at a resident peak of 462 MB | `limit_exceeded` |
+| each of those calls, `ls` and a commit of 100,000 files at once, also on a gateway | not run | no node is killed; another tenant's slowest commit takes 1.5 s on a busy machine |
 | commit of 250,000 new files; 330,000; 450,000 | succeeds; not run; not run | succeeds; succeeds; rejected |
 | 150 mounts that each commit 5,000 files at once | not run | all saved in 42 s, at a resident peak of 486 MB |
 

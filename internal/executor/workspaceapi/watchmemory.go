@@ -17,13 +17,18 @@ import (
 const maxChargedSend = 2 * time.Second
 
 // watchMemory bounds the encoded generations that watches begin to send at once.
-// One whose reader stalls leaves it after maxChargedSend, so that it delays no other watch. Its memory is in the measured heap by then.
-type watchMemory struct{ budget *keyedsemaphore.Shared }
+// One whose reader stalls leaves it after maxChargedSend, so that it delays no other watch, unless the heap is too full for that: mounts go first.
+type watchMemory struct {
+	budget      *keyedsemaphore.Shared
+	isHeapSmall func(addedBytes int64) bool
+}
 
 func getWatchCapacity() int64 { return memorylimit.GetCacheBudget(4, 16<<20, math.MaxInt64) }
 
 func newWatchMemory(capacity int64) watchMemory {
-	return watchMemory{keyedsemaphore.NewShared(capacity, capacity/prefixShareDivisor)}
+	return watchMemory{keyedsemaphore.NewShared(capacity, capacity/prefixShareDivisor), func(addedBytes int64) bool {
+		return memorylimit.GetHeap().Check(memorylimit.Optional, addedBytes, storageclient.ChangesSubject) == nil
+	}}
 }
 
 // admitChanges waits for the memory of an encoding of changes, which the caller releases once that is sent.
@@ -44,6 +49,10 @@ func (m watchMemory) admitChanges(ctx context.Context, changes *pb.GenerationCha
 	}
 	releaseHeap()
 	releaseOnce := sync.OnceFunc(release)
-	timer := time.AfterFunc(maxChargedSend, releaseOnce)
+	timer := time.AfterFunc(maxChargedSend, func() {
+		if m.isHeapSmall(byteCount) {
+			releaseOnce()
+		}
+	})
 	return func() { timer.Stop(); releaseOnce() }, nil
 }
