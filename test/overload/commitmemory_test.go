@@ -69,8 +69,6 @@ func TestCommitBehindAReservationDelaysNoOtherWorkspace(t *testing.T) {
 		StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Copy, Overrides: map[string]int64{"writeback.commit-memory-bytes": largeChangeCount * 3 << 10},
 	})
 	executor := cluster.Executors[0]
-	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
-	defer cancel()
 	base := strings.Repeat("line\n", 80_000) // Its merge takes a turn among the large ones.
 	mountWithLog := func(workspace, content string, directoryCount int) string {
 		directory := cluster.Mount(executor, workspace, client.MountOptions{}).Path
@@ -81,6 +79,8 @@ func TestCommitBehindAReservationDelaysNoOtherWorkspace(t *testing.T) {
 		return directory
 	}
 	commit := func(directory string) error {
+		ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
+		defer cancel()
 		_, err := executor.Client.Commit(ctx, directory, client.CommitOptions{Merge: client.MergeUnion})
 		return err
 	}
@@ -94,7 +94,7 @@ func TestCommitBehindAReservationDelaysNoOtherWorkspace(t *testing.T) {
 		if upstream != "" {
 			require.NoError(t, commit(mountWithLog(hot, base+upstream, 0)))
 		}
-		reservation, err := executor.Client.Reserve(ctx, hot, []string{"log"})
+		reservation, err := executor.Client.Reserve(t.Context(), hot, []string{"log"})
 		require.NoError(t, err)
 		point := executor.DelayAt(pointName, 0)
 		result := make(chan error, 1)
