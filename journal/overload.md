@@ -196,3 +196,12 @@ We also offered twice the measured capacity to three storage nodes on one machin
 
 The processor-bound cell was normal within 5 s of the load's end. **The link-bound cell keeps its mean rate, but unevenly, and its backlog takes minutes to clear**: the cause was [the inline content in the log](link-pacing.md#content-leaves-a-congested-log), which has since been moved out of it.
 Nothing here was measured on separate machines.
+
+On an idle 32-core machine, three one-core nodes were offered twice their saturated rate for 30 s by 400 simulated executors, beside a real executor's runs in another namespace. Three runs each:
+
+| | mean rate, as a share of the saturated one | worst 10 s | elections | the real runs' median; maximum, in s |
+| --- | --- | --- | --- | --- |
+| no fault | 76%, 79%, 82% | 64% | 0 | 0.3 to 0.4; 1.4 |
+| leader killed | 78%, 94%, 94% | 75% | three new terms in each run | 0.3 to 0.4; 1.2 |
+
+Those runs took 0.04 s again from 3 s after the load's end. **The aim of 80% was missed in three of six runs.** The saturated rate, measured over 8 s, varied from 715 to 1,236 runs a second between trials of this and an earlier build, whose rates under overload were about equal.
