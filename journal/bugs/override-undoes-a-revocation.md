@@ -33,6 +33,6 @@ A first version left out the founders, and a tester (a model) showed that a seco
 
 - **Cost:** After a restore of all cells under the same CA, each executor of another issuer needs a new certificate. An issuer that backdates certificates delays that by as much.
 - **Limits:** The name is free again, so an issuer that goes on certifying a revoked machine readmits it, as it could under any other name. An executor of release 6d97976 ignores the horizon when it serves peers.
-  A cell 0 of that release lowers no horizon, so a new cell refuses such executors until cell 0 is upgraded.
+  A cell 0 of that release lowers no horizon, so [a new cell refuses such executors](new-cell-refuses-another-issuer.md) until cell 0 is upgraded.
 - **Tests:** `TestConfirmedRevocationSurvivesTheOverride` in `test/knownbugs`, `TestRestoreRefusesThePreviousCertificatesOfAnotherIssuer` and `TestSurvivingCellSparesTheRenewalAfterARestore` in `test/fleet`,
   `TestNewCellHasNoRevocationsUntilItIsAdded` and `TestRestoreRevokesTheDeletedStorageNodesOfItsCell`.

@@ -11,7 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -22,10 +28,10 @@ type externalFleet struct {
 	location, backupName string
 }
 
-func startExternalFleet(t *testing.T, cellCount int) *externalFleet {
-	t.Parallel()
+// startCertifiedFleet takes "" for this build, and makes no backup and no revocation.
+func startCertifiedFleet(t *testing.T, cellCount int, binary string) *externalFleet {
 	requireTool(t, "openssl")
-	cluster := testcluster.Init(t, testcluster.Config{CellCount: cellCount, StorageCount: 1, ExecutorCount: 2, Backend: testcluster.Copy})
+	cluster := testcluster.Init(t, testcluster.Config{Binary: binary, CellCount: cellCount, StorageCount: 1, ExecutorCount: 2, Backend: testcluster.Copy})
 	f := &externalFleet{Cluster: cluster, issuer: issuer{t, cluster.NewDirectory()}, location: cluster.NewDirectory()}
 	f.createCertificate("root", "/CN=platform", "", "basicConstraints=critical,CA:true")
 	trustPath := f.getPath("bundle.pem")
@@ -37,6 +43,12 @@ func startExternalFleet(t *testing.T, cellCount int) *externalFleet {
 		f.renewCertificate(executor)
 	}
 	f.StartAll()
+	return f
+}
+
+func startExternalFleet(t *testing.T, cellCount int) *externalFleet {
+	t.Parallel()
+	f := startCertifiedFleet(t, cellCount, "")
 	f.Create("notes", "")
 	output := testcluster.RunTool(t, f.Binary, "backup", "create", f.location, "--json", "--identity-dir", f.Storage[0].IdentityDirectory)
 	var summary struct{ Name string }
@@ -102,4 +114,31 @@ func TestSurvivingCellSparesTheRenewalAfterARestore(t *testing.T) {
 	_, err = f.Executors[0].Client.CreateNamespace(t.Context(), "acme", client.NamespaceOptions{Cell: new(1)})
 	require.NoError(t, err)
 	f.Create("acme/notes", "")
+}
+
+func TestNewCellRefusesAnotherIssuerUntilCellZeroIsUpgraded(t *testing.T) {
+	testcluster.RequireIntegration(t)
+	t.Parallel()
+	f := startCertifiedFleet(t, 1, testcluster.BuildCommit(t, format.PreviousRelease))
+	created, err := f.Dev.FoundCell(t.Context(), 1, "", "")
+	require.NoError(t, err)
+	added := f.AddNode(created[0])
+	added.Argv[0] = testcluster.GetBinary(t)
+	concatenateFiles(t, identity.GetTrustFile(added.IdentityDirectory), f.getPath("bundle.pem"))
+	added.Start()
+	added.WaitReady()
+	testcluster.WaitUntil(t, "the cell is added", func() bool {
+		_, exitCode := f.RunCLI(f.Executors[0], "cluster", "add-cell", "--identity-dir", added.IdentityDirectory)
+		return exitCode == 0
+	})
+	self, err := identity.Load(f.Executors[0].IdentityDirectory)
+	require.NoError(t, err)
+	httpClient := transport.NewClient(self, identity.Storage)
+	defer httpClient.CloseIdleConnections()
+	testcluster.WaitUntil(t, "the new cell responds", func() bool {
+		_, err = pbconnect.NewStorageServiceClient(httpClient, "https://"+added.Address).GetNodeStatus(t.Context(), &pb.GetNodeStatusRequest{})
+		_, isResponse := apierror.FromConnect(err)
+		return err == nil || isResponse
+	})
+	expectedfailure.Run(t, "new-cell-refuses-another-issuer", `may lack a revocation`, func() error { return err })
 }
