@@ -364,6 +364,9 @@ func (c *checker) checkRefusal(p proposal) {
 	for head > p.mountGeneration && c.findConflict(p, head) == "" {
 		head--
 	}
+	if head == p.mountGeneration && c.conflictsOnlyOnLostContent(p, latest) {
+		return
+	}
 	if head == p.mountGeneration && !p.conflictsOnlyOnMoveTargets() || len(p.Conflicts) == 0 {
 		c.addViolation(p.Operation, "P3: false conflict: %d changes on base %d can be merged onto every head up to %d", len(p.delta), p.mountGeneration, latest)
 		return

@@ -103,3 +103,19 @@ func TestCheckAllowsAConflictOnlyOnAPossibleMoveTarget(t *testing.T) {
 		require.Equal(t, isAllowed, err == nil, err)
 	}
 }
+
+// Generation 2 has the files "a" and "b". Generation 3 deletes "b", and the rebased mount has deleted "a".
+func TestCheckAllowsARebaseToConflictOnlyOnLostContent(t *testing.T) {
+	for hash, isAllowed := range map[byte]bool{0: true, 1: false} {
+		both, own := newContent(map[string]int64{"a": 1}), newContent(nil)
+		both["b"] = tree.Entry{Path: "b", Size: 1, Hash: [32]byte{hash}}
+		own["b"] = both["b"]
+		err := checkSequence(
+			Operation{Kind: Commit, MountPath: "first", Generation: 2, Content: NewSnapshot(both)},
+			Operation{Kind: Rebase, MountPath: "second", Generation: 2, Content: newSnapshot(map[string]int64{"a": 1})},
+			Operation{Kind: Commit, MountPath: "first", Generation: 3, Content: newSnapshot(map[string]int64{"a": 1})},
+			Operation{Kind: Rebase, MountPath: "second", Content: NewSnapshot(own), Conflicts: []client.Conflict{{Path: "b", Generation: 3}}},
+		)
+		require.Equal(t, isAllowed, err == nil, err)
+	}
+}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"unique"
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/dev/bench/tree"
@@ -22,11 +23,34 @@ func (p proposal) mayBeMoveTarget(targetPath string) bool {
 	for _, change := range p.delta {
 		source := change[0]
 		isDeleted := isFileOrLink(source) && (!change[1].Exists() || change[1].Mode.Type() != source.Mode.Type())
-		if isDeleted && (p.touches[targetPath].Exists() || source.Hash == target.Hash && source.Target == target.Target) {
+		if isDeleted && (p.touches[targetPath].Exists() || hasSameData(source, target)) {
 			return true
 		}
 	}
 	return false
+}
+
+// conflictsOnlyOnLostContent reports whether, at some head up to latest, each conflict of the rebase p is on saved data of which each side would drop the other's copy.
+// One side may have moved a file over an equal one, so the checker allows that conflict too.
+func (m *model) conflictsOnlyOnLostContent(p proposal, latest uint64) bool {
+	for head := latest; p.Kind == Rebase && len(p.Conflicts) > 0 && head > p.mountGeneration; head-- {
+		result := m.applyDelta(p, head)
+		losesCopy := func(side Snapshot, saved tree.Entry) bool {
+			return slices.ContainsFunc(side, func(handle unique.Handle[tree.Entry]) bool {
+				return hasSameData(handle.Value(), saved) && !hasSameData(result[handle.Value().Path], saved)
+			})
+		}
+		if !slices.ContainsFunc(p.Conflicts, func(conflict client.Conflict) bool {
+			return !losesCopy(p.Content, p.saved[conflict.Path]) || !losesCopy(m.generations[head].content, p.saved[conflict.Path])
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+func hasSameData(left, right tree.Entry) bool {
+	return isFileOrLink(left) && isFileOrLink(right) && left.Hash == right.Hash && left.Target == right.Target
 }
 
 func isFileOrLink(entry tree.Entry) bool { return entry.Exists() && !entry.Mode.IsDir() }
