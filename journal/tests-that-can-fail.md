@@ -12,6 +12,7 @@ The first longer runs failed on correct behavior, at first in 2 of 7. Release 7 
 | --- | --- | --- |
 | A precondition also follows the links that the run has made. | It followed only the saved links. | It follows both. |
 | An unchanged file to which a deleted one [may have moved](move-targets.md) is a dependency. | It called that conflict false. | It allows that conflict. It has no record of renames, so it cannot require it. |
+| A rebase conflicts if each side would drop the other's copy of a saved file's content. | It called that conflict false. | It allows that conflict. |
 | A precondition covers a link that another commit creates on its way. | It had no such rule. This was found by reading. | It has. |
 | A rebase makes incoming files newer than the time that the previous one gave to the journal. | It does not record that file's time, so its upper bound was too low. | It carries the bound over. |
 
@@ -38,5 +39,20 @@ The checker of refusals found [one bug of the product](bugs/stale-listing-names-
 
 ## Why the race stage injects only 16 faults
 
-A killed storage node replays its log from the last flush of its state, which is the whole run's. With every kind of fault and the race detector, on six busy cores, one restart of the cluster took 104 s, against a timeout of 120 s.
+A killed storage node replays its log from the last flush of its state, which is the whole run's. With every kind of fault and the race detector, on six busy cores, one restart of the cluster took 104 s, against a timeout of 120 s. On still busier cores it took 117 s, and that run reached its limit of 12 minutes.
 Without the detector the slowest recovery of 20 runs took 25 s. So the other tagged stage injects every kind, and the race stage keeps its length.
+
+## Runs
+
+The seven tests that call `startSuite` ran with the catch-up, three or four at once on shared cores, and with the nodes' data on a disk. The product and the checker changed between the batches.
+
+| test | passed seeds | failed seeds |
+| --- | --- | --- |
+| `TestPromisesHoldUnderFaults`, with every kind and clock steps | 40 | 203 and 204 (the abort), 313 (the new checker did not know the root as a conflict's path), 508 (the rebase's copies) |
+| `TestPromisesHoldBesideSlowExecutors` | 37 | 207 (the abort), 312 (the journal's time) |
+| each of the other five | 20 | none |
+
+Every failure was the test's, and is fixed above. A seed does not fix the timing, so the fixes of the model have unit tests, and no failed seed was repeated.
+Before that table, seven runs of the first version failed on the first two gaps of the model and on the stale listing.
+In memory, 16 more seeds of the first test passed. Four runs failed there when their file system of 10 GB was full: a run needs up to 1.7 GB.
+With the race detector, four of the tests passed two seeds each. A run without faults of 9,900 commits and 2,700 rebases of long sessions found no further gap, but it also missed that of seed 508.
