@@ -54,5 +54,5 @@ The seven tests that call `startSuite` ran with the catch-up, three or four at o
 
 Every failure was the test's, and is fixed above. A seed does not fix the timing, so the fixes of the model have unit tests, and no failed seed was repeated.
 Before that table, seven runs of the first version failed on the first two gaps of the model and on the stale listing.
-In memory, 16 more seeds of the first test passed. Four runs failed there when their file system of 10 GB was full: a run needs up to 1.7 GB.
+In memory, 18 more seeds of the first test passed. Four runs failed there when their file system of 10 GB was full: a run needs up to 1.7 GB.
 With the race detector, four of the tests passed two seeds each. A run without faults of 9,900 commits and 2,700 rebases of long sessions found no further gap, but it also missed that of seed 508.

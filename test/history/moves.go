@@ -30,7 +30,8 @@ func (p proposal) mayBeMoveTarget(targetPath string) bool {
 	return false
 }
 
-// conflictsOnlyOnLostContent reports whether, at some head up to latest, each conflict of the rebase p is on saved data of which each side would drop the other's copy.
+// conflictsOnlyOnLostContent reports whether, at some head up to latest, each conflict of the rebase p is on saved data
+// of which each side would drop the copy of the other.
 // One side may have moved a file over an equal one, so the checker allows that conflict too.
 func (m *model) conflictsOnlyOnLostContent(p proposal, latest uint64) bool {
 	for head := latest; p.Kind == Rebase && len(p.Conflicts) > 0 && head > p.mountGeneration; head-- {
