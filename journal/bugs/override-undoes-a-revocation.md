@@ -1,6 +1,6 @@
 # `declare-lost` or a restore could undo a revocation
 
-- **Status:** fixed.
+- **Status:** fixed, except for an executor whose issuer renews its certificate after the restore. No record of its revocation is left then.
 - **Found by:** a developer (a model), as a limit of [the fix for restores](restore-undoes-revocation.md).
 - **Trigger:** An executor is revoked while the later survivors are down, and `declare-lost` then removes the majority. Or a backup from before the revocation of an executor that another issuer certified is restored.
 - **Symptom:** The executor reads and changes every workspace again (Z5).
@@ -35,4 +35,4 @@ A first version left out the founders, and a tester (a model) showed that a seco
 - **Limits:** The name is free again, so an issuer that goes on certifying a revoked machine readmits it, as it could under any other name. An executor of release 6d97976 ignores the horizon when it serves peers.
   A cell 0 of that release lowers no horizon, so [a new cell refuses such executors](new-cell-refuses-another-issuer.md) until cell 0 is upgraded.
 - **Tests:** `TestConfirmedRevocationSurvivesTheOverride` in `test/knownbugs`, `TestRestoreRefusesThePreviousCertificatesOfAnotherIssuer` and `TestSurvivingCellSparesTheRenewalAfterARestore` in `test/fleet`,
-  `TestNewCellHasNoRevocationsUntilItIsAdded` and `TestRestoreRevokesTheDeletedStorageNodesOfItsCell`.
+  `TestNewCellHasNoRevocationsUntilItIsAdded` and `TestRestoreRevokesTheDeletedStorageNodesOfItsCell`. The second ends with the open case, as an expected failure.

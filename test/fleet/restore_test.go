@@ -102,6 +102,15 @@ func TestRestoreRefusesThePreviousCertificatesOfAnotherIssuer(t *testing.T) {
 		return f.readLogOnceServed(f.Executors[0]) == nil
 	})
 	require.ErrorIs(t, f.readLogOnceServed(f.Executors[1]), client.ErrPermissionDenied)
+	f.Executors[1].Stop()
+	f.renewCertificate(f.Executors[1])
+	f.Executors[1].Start()
+	expectedfailure.Run(t, "override-undoes-a-revocation", `^the revoked executor read`, func() error {
+		if f.readLogOnceServed(f.Executors[1]) == nil {
+			return errors.New("the revoked executor read the log with a renewed certificate")
+		}
+		return nil
+	})
 }
 
 func TestSurvivingCellSparesTheRenewalAfterARestore(t *testing.T) {
