@@ -14,6 +14,8 @@ A test that failed once is a bug, so each failure has its cause here. The runs h
 | 5a9b030 | `TestSignalEndsALazyRunWhileItsExecutorIsPaused`, in both tagged stages | [A killed executor waited for a readahead](bugs/killed-executor-waits-for-its-readahead.md), in the clean-up. The run took 1,215 s. | The clean-up kills the device server first. The bug is open, and a `Kill` or `Wipe` within a test can still meet it. |
 | 0b6d199 | `TestFailedWritebackOfThePoolIsNeverCommitted` | A stall put its commit [between a failed write of Btrfs and its abort](bugs/unreadable-pool-was-an-internal-error.md). The run took 1,568 s. | A scan that gets `EIO` looks for lost writes. |
 | 0b6d199 | the builds of two packages | A script outside CI deleted entries of Go's build cache that were in use. | None in the repository. |
+| 348ccb5 | `TestPromisesHoldWhileTheClusterGrowsAndShrinks` | The workload abandoned the repeat of a commit with `--require-head` after exit 76. As documented, the next commit inherited that precondition, which the checker did not know. | The workload resolves that repeat like any commit. |
+| 348ccb5 | the builds of most packages | The same script again. | It was stopped. |
 
 The failed tests from ac06d57 on were intermittent.
 

@@ -317,8 +317,8 @@ func (s *Session) Commit(ctx context.Context, options client.CommitOptions) (out
 	err := s.resolveCall(ctx, operation, s.isLost, commit)
 	if operation.Outcome == history.Succeeded {
 		operation.Generation, s.journalTail, s.isSaved = result.Generation, "", true
-		// A repeat must return the same generation, with or without a request ID.
-		isRepeated := s.Random.IntN(8) == 0 && !s.isLost() && s.runCall(ctx, &history.Operation{}, commit) == nil
+		// A repeat must return the same generation, with or without a request ID. An unresolved one would give its preconditions to the next commit.
+		isRepeated := s.Random.IntN(8) == 0 && !s.isLost() && s.resolveCall(ctx, &history.Operation{}, s.isLost, commit) == nil
 		if isRepeated && result.Generation != operation.Generation && !s.isLost() {
 			s.History.AddViolation("I5: a repeat returned %+v for %v", result, operation)
 		}
